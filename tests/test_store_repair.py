@@ -403,6 +403,62 @@ def test_lost_members_that_resume_are_not_used_while_repaired_store_is_down(
     assert "after-repair" in list_tenant_names(new_cluster)
 
 
+def test_unpinned_controller_learns_of_the_repair_from_its_peers(
+        new_cluster: Cluster, resources: contextlib.ExitStack) -> None:
+    def has_refused_lost_members() -> bool:
+        assert not new_cluster.try_command("tenant create in-old-store")
+        return "refusing a store member" in store.read_latest_log("controller-1")
+
+    store = ServedStore(new_cluster, resources)
+    with pause_and_give_up(store, ["store-1", "store-2"]):
+        new_cluster.run_json("tenant create after-repair")
+        wait_until(lambda: "active" in new_cluster.get_node_states().values(), "a node has joined")
+        store.kill_processes("store-3", "controller-1")
+    store.wait_for_voters("store-1", "store-2")
+    store.start_processes("controller-1")
+
+    wait_until(has_refused_lost_members, "the controller has refused the lost members")
+    assert not new_cluster.try_command("tenant create in-old-store")
+    store.start_processes("store-3")
+    store.wait_for_problem("store-1", "gave up; restart it")
+    store.restart_processes(*store.names)
+    store.wait_until_writable()
+    assert "after-repair" in list_tenant_names(new_cluster)
+
+
+def test_killed_repair_command_still_increments_the_generation(
+        new_cluster: Cluster, resources: contextlib.ExitStack) -> None:
+    store = ServedStore(new_cluster, resources)
+    store.kill_processes(*store.names)
+    names = store.names[:2]
+    store.start_processes(*names)
+
+    with request_repair(store, ["store-3"]):
+        wait_until(lambda: all("starting etcd" in store.read_latest_log(name) for name in names),
+                   "both members have accepted the request")
+
+    store.wait_for_voters(*names)
+    wait_until(lambda: [store.get_reports()[name]["generation"] for name in names] == [1, 1],
+               "the generation is 1")
+    store.wait_until_writable()
+
+
+def test_cold_start_reserves_vnis_before_it_answers_any_client(
+        new_cluster: Cluster, resources: contextlib.ExitStack) -> None:
+    def list_reservations() -> list[str]:
+        result = run_command([*make_etcdctl_command(new_cluster), "get", "--prefix", "--keys-only",
+                              "ipsecgw/retired_vnis/"], check=False)
+        return [result.stdout.strip()] if result.returncode == 0 else []
+
+    store = ServedStore(new_cluster, resources)
+    assert wait_until(list_reservations, "the store answers") == [""]
+    store.kill_processes(*store.names, "controller-1")
+
+    store.start_processes(*store.names)
+
+    assert wait_until(list_reservations, "the store answers") != [""]
+
+
 def test_each_repair_increments_the_generation_and_an_emptied_store_needs_a_restore(
         new_cluster: Cluster, resources: contextlib.ExitStack, tmp_path: Path) -> None:
     store = ServedStore(new_cluster, resources)

@@ -266,27 +266,67 @@ def test_live_restore_suspends_a_network_with_the_vni_of_a_lost_one(
     assert not cluster.run_json("network show acme/prod")["is_suspended"]
 
 
-@pytest.mark.xfail(reason="processes forget the store's history when its generation changes",
-                   raises=pytest.fail.Exception, strict=True)
-def test_rollback_to_an_earlier_generation_discards_its_sas(new_cluster: Cluster,
-                                                            tmp_path: Path) -> None:
+def test_vni_is_remembered_by_a_frontend_of_another_group(
+        new_cluster: Cluster, tmp_path: Path, resources: contextlib.ExitStack) -> None:
+    def is_suspended() -> bool:
+        return cluster.try_command("network show acme/prod") and bool(
+            cluster.run_json("network show acme/prod")["is_suspended"])
+
+    cluster, vtep_socket = new_cluster, resources.enter_context(open_loopback_socket())
+    options = make_network_options(vni=VNI, vtep="%s:%d" % vtep_socket.getsockname())
+    cluster.run_json("cluster up", nodes=1, controllers=1, frontends=1)
+    cluster.run_json("tenant create acme")
+    cluster.run_json("network create acme/prod", **options)
+    copy_store_disks(cluster, tmp_path)
+    cluster.run_json("network delete acme/prod")
+    start_late_members(cluster, resources, cluster.read_role_config("node")["controllers"][0])
+    cluster.run_json("tenant create globex")
+    vtep = ScapyVtep(vtep_socket, cluster.run_json("network create globex/prod", **options,
+                                                   frontend_group="late"))
+    (tmp_path / "psk").write_text(PSK)
+    tunnel = cluster.run_json("tunnel create globex/office",
+                              **make_tunnel_options(psk_file=tmp_path / "psk"))
+    ScapyPeer(resources.enter_context(open_loopback_socket()), tunnel, InitiatorConfig(
+        PEER_ID, tunnel["gateway_id"], PSK, OFFICE_PREFIX, CLOUD_PREFIX)).check_round_trip(
+            vtep, payload_size=32)
+
+    kill_processes(cluster, *STORE_MEMBERS, "frontend-1")
+    put_back_store_disks(cluster, tmp_path)
+    resources.enter_context(serve_members(cluster, *STORE_MEMBERS))
+
+    wait_until(is_suspended, "the network is suspended")
+    assert f"VNI {VNI} belonged to tenant globex" in read_log(cluster, "late-edge")
+
+
+@pytest.mark.parametrize("survivor", ["all", "controller-1", "node-1", "frontend-1"])
+def test_rollback_to_an_earlier_generation_discards_its_sas(
+        new_cluster: Cluster, tmp_path: Path, resources: contextlib.ExitStack,
+        survivor: str) -> None:
     def count_frontend_starts() -> int:
         return read_log(cluster, "frontend-1").count("accepting IKE")
 
+    def has_discarded_sa() -> bool:
+        return cluster.try_command("tenant show in-copy") and "wait to reconnect" in " ".join(
+            cluster.run_json("cluster show")["unready_reasons"])
+
     cluster = new_cluster
     cluster.run_json("cluster up", nodes=1, controllers=1, frontends=1)
-    with LoopbackSite(cluster):
-        copy_store_disks(cluster, tmp_path)
-        cluster.run_json(f"store backup {tmp_path}/backup")
-        cluster.run_json(f"store restore {tmp_path}/backup --replace", revive="all")
-        wait_for_new_generation(cluster)
-        wait_until(lambda: count_frontend_starts() == 2, "the front end has the restored store")
+    resources.enter_context(LoopbackSite(cluster))
+    cluster.run_json(f"store backup {tmp_path}/backup")
+    cluster.run_json("tenant create in-copy")
+    copy_store_disks(cluster, tmp_path)
+    cluster.run_json(f"store restore {tmp_path}/backup --replace", revive="all")
+    wait_for_new_generation(cluster)
+    wait_until(lambda: count_frontend_starts() == 2, "the front end has the restored store")
+    wait_until(lambda: cluster.get_node_states().get("node-1") == "active", "the node has it too")
 
-        kill_processes(cluster, *STORE_MEMBERS)
-        put_back_store_disks(cluster, tmp_path)
-        with serve_members(cluster, *STORE_MEMBERS):
-            wait_until(lambda: count_frontend_starts() > 2, "the front end has the old store")
-            reasons = cluster.run_json("cluster show")["unready_reasons"]
+    restarted_names = [name for name in ("controller-1", "node-1", "frontend-1")
+                       if survivor not in (name, "all")]
+    kill_processes(cluster, *STORE_MEMBERS, *restarted_names)
+    put_back_store_disks(cluster, tmp_path)
+    resources.enter_context(serve_members(cluster, *STORE_MEMBERS))
+    for role in (name.removesuffix("-1") for name in restarted_names):
+        resources.enter_context(serve_process(cluster, role, cluster.read_role_config(role)))
 
-    if "wait to reconnect" not in " ".join(reasons):
-        pytest.fail(f"the discarded IKE SA is in use again; unready_reasons is {reasons}")
+    wait_until(has_discarded_sa, "the SA of the copy is discarded")
+    wait_until(lambda: cluster.get_node_states().get("node-1") == "active", "the node has joined")

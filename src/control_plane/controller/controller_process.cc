@@ -13,6 +13,7 @@
 #include "control_plane/controller/tie_breaker_socket.h"
 #include "control_plane/store/cluster_record.h"
 #include "control_plane/store/etcd_store.h"
+#include "control_plane/store/generation_survey.h"
 #include "control_plane/store/store_settings.h"
 #include "shared/common/asio_event_loop.h"
 #include "shared/common/blocking_call.h"
@@ -21,6 +22,8 @@
 #include "shared/common/liveness_timings.h"
 #include "shared/common/log.h"
 #include "shared/common/process.h"
+#include "shared/common/proto_conversion.h"
+#include "shared/common/restart_state.h"
 #include "shared/crypto/master_key_file.h"
 #include "shared/rpc/grpc_transport.h"
 #include "shared/server/process_monitor.h"
@@ -59,22 +62,27 @@ class ControllerProcess {
         store_(
             create_etcd_store(loop_, random_,
                               {config.store_endpoints, config.store_tls, config.member.name,
-                               [] { restart_process("the store was replaced"); },
+                               [this] { restart_controller("the store was replaced"); },
                                [this] { return reported_revision_; }, config.store_generation})) {}
 
   Expected<void> run_until_signal() {
-    Expected<void> status;
+    ASSIGN_OR_RETURN(const std::string saved_report, take_restart_state());
+    if (proto::GenerationReport report; report.ParseFromString(saved_report)) {
+      store_->record_generation_report(report);
+      has_earlier_incarnation_ = report.store_id() != 0;
+    }
     ClusterBootstrap bootstrap(
         loop_, random_, *store_, state_, master_key_,
         [&](const auto& generation) {
-          status = generation.and_then(std::bind_front(&ControllerProcess::start_controller, this));
-          if (!status) loop_.stop();
+          status_ =
+              generation.and_then(std::bind_front(&ControllerProcess::start_controller, this));
+          if (!status_) loop_.stop();
         },
-        [] { restart_process("the store has a new cluster generation"); },
+        [this] { restart_controller("the store has a new cluster generation"); },
         [&] {
           migrator_.emplace(loop_, config_, [&](const Expected<void>& result) {
-            if (result) restart_process("the store is migrated");
-            status = result;
+            if (result) restart_controller("the store is migrated");
+            status_ = result;
             loop_.stop();
           });
         });
@@ -84,17 +92,31 @@ class ControllerProcess {
                               {[this] { return collect_metrics(); },
                                std::bind_front(&ControllerProcess::check_readiness, this)}));
     loop_.run_until_signal();
-    return status;
+    return status_;
   }
 
  private:
+  void restart_controller(std::string_view reason) const {
+    const Expected<void> status =
+        save_restart_state(store_->make_generation_report().SerializeAsString());
+    if (!status) log_error("the store's generations are forgotten: {}", status.error().message);
+    restart_process(reason);
+  }
+
   Expected<void> start_controller(std::uint64_t cluster_generation) {
     const MemberConfig& member = config_.member;
     const auto incarnation = IncarnationId::generate(random_);
-    ASSIGN_OR_RETURN(transport_,
-                     create_grpc_transport(
-                         loop_, {Role::controller, incarnation, member, config_.control_endpoint,
-                                 cluster_generation, [this] { verify_generation(); }}));
+    proto::GenerationReport generations = store_->make_generation_report();
+    generations.set_cluster_generation(cluster_generation);
+    const auto handle_hello = [this](const proto::Hello& hello) {
+      store_->record_generation_report(hello.generations());
+      if (survey_) survey_->record_connection(to_incarnation_id(hello.incarnation()));
+    };
+    ASSIGN_OR_RETURN(
+        transport_,
+        create_grpc_transport(loop_, {Role::controller, incarnation, member,
+                                      config_.control_endpoint, cluster_generation,
+                                      [this] { verify_generation(); }, generations, handle_hello}));
     announce_master_key(incarnation);
     context_.emplace(ControllerContext{loop_, random_, *transport_, *store_, state_, master_key_,
                                        config_.peer_address_rules, member.controllers.size()});
@@ -119,9 +141,18 @@ class ControllerProcess {
     start_witness();
     authority_creator_.emplace(*context_);
     repair_finisher_.emplace(loop_, *store_, config_);
+    if (has_earlier_incarnation_ || store_->has_every_member_answered()) return start_api();
+    survey_.emplace(loop_, *store_, state_, connection_deadline - loop_.get_time(), [this] {
+      status_ = start_api();
+      if (!status_) loop_.stop();
+    });
+    return {};
+  }
+
+  Expected<void> start_api() {
     ASSIGN_OR_RETURN(service_, start_service_(loop_, *context_, controller_->get_admin_client()));
-    log_info("controller {controller} started as incarnation {incarnation}", member.name,
-             incarnation.to_string());
+    log_info("controller {controller} started as incarnation {incarnation}", config_.member.name,
+             transport_->get_local_member().incarnation.to_string());
     return {};
   }
 
@@ -146,14 +177,15 @@ class ControllerProcess {
   // Only the store knows which of two generations is current. A controller that cannot ask it must
   // not keep nodes and front ends in what may be the old one.
   void verify_generation() {
-    store_->synchronize_watch([](bool is_synchronized) {
-      if (!is_synchronized) leave_generation();
+    store_->synchronize_watch([this](bool is_synchronized) {
+      if (!is_synchronized) restart_controller("a controller has another cluster generation");
     });
   }
 
   void check_readiness(const CheckCallback& callback) {
     if (migrator_) return callback(migrator_->get_status_text());
     if (!controller_) return callback("the store is not loaded");
+    if (!service_) return callback("a store member is silent, so the front ends are awaited");
     store_->synchronize_watch([callback](bool is_synchronized) {
       callback(is_synchronized ? "" : "the store does not answer");
     });
@@ -174,7 +206,10 @@ class ControllerProcess {
   MasterKey master_key_;
   ClusterState state_;
   Revision reported_revision_ = 0;
-  std::unique_ptr<Store> store_;
+  Expected<void> status_;
+  bool has_earlier_incarnation_ = false;  // That one has had its peers' generations.
+  std::unique_ptr<ReplicatedStore> store_;
+  std::optional<GenerationSurvey> survey_;
   std::optional<StoreMigrator> migrator_;
   std::unique_ptr<Transport> transport_;
   std::optional<ControllerContext> context_;

@@ -38,6 +38,7 @@ int append_network(const ClusterState& state, const std::string& group, Vni vni,
   const proto::NetworkRecord* network = state.networks.find_record(vni);
   if (network == nullptr || network->frontend_group() != group) {
     update.add_removed_vnis(vni);
+    if (network != nullptr) (*update.add_other_group_networks() = *network).clear_routes();
     return 0;
   }
   *update.add_networks() = *network;

@@ -44,7 +44,7 @@ struct Attempts {
   CallbackScope scope;
 };
 
-class EtcdStore final : public Store {
+class EtcdStore final : public ReplicatedStore {
  public:
   EtcdStore(EventLoop& loop, RandomSource& random, const EtcdOptions& options)
       : loop_(loop),
@@ -65,6 +65,11 @@ class EtcdStore final : public Store {
         loop_, *connection_, random_.generate_integer<std::uint16_t>(),
         [this, handler = std::move(handler)](const StoreUpdate& update, bool is_snapshot) {
           rollback_fence_.record_update(update, is_snapshot);
+          if (mirror_cluster_id_ == 0) {
+            mirror_cluster_id_ = connection_->get_range_cluster_id();
+            is_mirror_withheld_ = has_earlier_cluster_generation();
+          }
+          if (is_mirror_withheld_) return;
           handler(update);
           settle_batches(update, is_snapshot);
           settle_read();
@@ -117,6 +122,26 @@ class EtcdStore final : public Store {
   [[nodiscard]] StoreDiagnosis get_diagnosis() const override {
     if (is_full_) return {.is_full = true, .cause = std::string(store_full_message)};
     return {.cause = standby_reason_.empty() ? member_monitor_.describe_faults() : standby_reason_};
+  }
+
+  [[nodiscard]] proto::GenerationReport make_generation_report() const override {
+    proto::GenerationReport report = connection_->get_filter().make_report(mirror_cluster_id_);
+    const auto reported = reported_cluster_generations_.find(report.store_id());
+    report.set_cluster_generation(
+        std::max(rollback_fence_.get_cluster_generation(),
+                 reported == reported_cluster_generations_.end() ? 0 : reported->second));
+    return report;
+  }
+
+  void record_generation_report(const proto::GenerationReport& report) override {
+    if (report.store_id() == 0) return;
+    connection_->get_filter().record_report(report);
+    std::uint64_t& generation = reported_cluster_generations_[report.store_id()];
+    generation = std::max(generation, report.cluster_generation());
+  }
+
+  [[nodiscard]] bool has_every_member_answered() const override {
+    return connection_->has_every_member_answered();
   }
 
  private:
@@ -272,11 +297,13 @@ class EtcdStore final : public Store {
     request.set_key(std::string(cluster_record_key));
     request.set_serializable(read_->needs_barrier);
     const auto handle_response = [this, known_revision = watcher_->get_revision(),
+                                  is_generation_lost = has_earlier_cluster_generation(),
                                   reported_revision =
                                       get_reported_revision_()](const auto& response) {
       if (!response) return fail_attempt(read_->attempts, response.error());
-      if (has_lost_mark_ || contradicts_watch(*response, known_revision)) {
-        return leave_history(*read_->attempts.member_index, *response, has_lost_mark_);
+      const bool is_loss_proven = has_lost_mark_ || is_generation_lost;
+      if (is_loss_proven || contradicts_watch(*response, known_revision)) {
+        return leave_history(*read_->attempts.member_index, *response, is_loss_proven);
       }
       if (response->header().revision() < reported_revision) {
         return verify_revision(*read_->attempts.member_index, *response, reported_revision);
@@ -302,6 +329,12 @@ class EtcdStore final : public Store {
                           read_->attempts.scope.bind_callback([=, this](const auto& result) {
                             result ? send_range() : fail_attempt(read_->attempts, result.error());
                           }));
+  }
+
+  // A read that is sent afterwards tells whether the watch merely lags.
+  [[nodiscard]] bool has_earlier_cluster_generation() const {
+    const std::uint64_t generation = rollback_fence_.get_cluster_generation();
+    return generation != 0 && generation < make_generation_report().cluster_generation();
   }
 
   // The read is linearizable, so a member that merely lags never answers with less than
@@ -352,7 +385,8 @@ class EtcdStore final : public Store {
   void leave_history(std::size_t member_index, const proto::etcd::RangeResponse& response,
                      bool is_loss_proven) {
     const proto::etcd::TxnRequest request = rollback_fence_.plan_new_generation(
-        response.kvs().empty() ? "" : response.kvs(0).value(), is_loss_proven, random_);
+        response.kvs().empty() ? "" : response.kvs(0).value(), is_loss_proven,
+        make_generation_report().cluster_generation(), random_);
     if (request.success().empty()) return on_history_lost_();
     const auto log_loss = [] {
       log_error("the store has lost acknowledged writes, so every SA is discarded");
@@ -452,7 +486,7 @@ class EtcdStore final : public Store {
   std::size_t member_count_;
   Task on_history_lost_;
   std::function<Revision()> get_reported_revision_;
-  std::unique_ptr<EtcdConnection> connection_;
+  std::unique_ptr<FilteredConnection> connection_;
   EtcdMemberMonitor member_monitor_;
   std::optional<EtcdWatcher> watcher_;
   QueuedCommits queued_commits_;
@@ -465,6 +499,9 @@ class EtcdStore final : public Store {
   TimePoint next_verification_time_;  // For a retry, and for users of the mirror that do not read.
   RollbackFence rollback_fence_;      // At the revision of the watch.
   bool has_lost_mark_ = false;
+  std::uint64_t mirror_cluster_id_ = 0;
+  bool is_mirror_withheld_ = false;  // Its generation is about to end, so nothing may start in it.
+  std::map<std::uint64_t, std::uint64_t> reported_cluster_generations_;  // By store ID.
   bool is_full_ = false;
   std::string standby_reason_;
   TimePoint last_read_time_;
@@ -479,8 +516,8 @@ class EtcdStore final : public Store {
 
 }  // namespace
 
-std::unique_ptr<Store> create_etcd_store(EventLoop& loop, RandomSource& random,
-                                         const EtcdOptions& options) {
+std::unique_ptr<ReplicatedStore> create_etcd_store(EventLoop& loop, RandomSource& random,
+                                                   const EtcdOptions& options) {
   return std::make_unique<EtcdStore>(loop, random, options);
 }
 

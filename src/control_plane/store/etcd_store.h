@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "control_plane/store/store.h"
+#include "proto/control.pb.h"
 #include "shared/common/event_loop.h"
 #include "shared/rpc/member_config.h"
 
@@ -23,9 +24,22 @@ struct EtcdOptions {
   std::uint32_t min_generation = 0;  // See store_generation.h.
 };
 
+// What processes know of the generations, which a store on old disks or lost members cannot know.
+class ReplicatedStore : public Store {
+ public:
+  // Returns the latest generations of the store that the watch has read.
+  [[nodiscard]] virtual proto::GenerationReport make_generation_report() const = 0;
+  // report is from a peer or from this process before its restart. An earlier store generation is
+  // then refused until every member answers, and an earlier cluster generation is ended.
+  virtual void record_generation_report(const proto::GenerationReport& report) = 0;
+  // If false, a member that has not answered may have a later store generation.
+  [[nodiscard]] virtual bool has_every_member_answered() const = 0;
+};
+
 // Connects in the background. The etcd cluster must hold nothing but this gateway's keys.
 // loop and random must outlive the result.
-[[nodiscard]] std::unique_ptr<Store> create_etcd_store(EventLoop& loop, RandomSource& random,
-                                                       const EtcdOptions& options);
+[[nodiscard]] std::unique_ptr<ReplicatedStore> create_etcd_store(EventLoop& loop,
+                                                                 RandomSource& random,
+                                                                 const EtcdOptions& options);
 
 }  // namespace ipsecgw

@@ -1,5 +1,7 @@
 #include "control_plane/store/rollback_fence.h"
 
+#include <algorithm>
+
 #include "control_plane/store/cluster_record.h"
 #include "control_plane/store/cluster_state.h"
 #include "control_plane/store/transaction_batch.h"
@@ -34,6 +36,11 @@ void RollbackFence::record_update(const StoreUpdate& update, bool is_snapshot) {
   }
 }
 
+std::uint64_t RollbackFence::get_cluster_generation() const {
+  const auto cluster = decode_cluster_record(cluster_record_);
+  return cluster ? cluster->generation() : 0;
+}
+
 void RollbackFence::require_history(etcd::TxnRequest& request) const {
   if (!cluster_record_.empty()) require_cluster_record(request, cluster_record_);
   if (last_client_write_.key.empty()) return;
@@ -43,6 +50,7 @@ void RollbackFence::require_history(etcd::TxnRequest& request) const {
 
 etcd::TxnRequest RollbackFence::plan_new_generation(const std::string& stored_value,
                                                     bool is_loss_proven,
+                                                    std::uint64_t latest_generation,
                                                     RandomSource& random) const {
   const auto recorded_cluster = decode_cluster_record(cluster_record_);
   auto cluster = decode_cluster_record(stored_value);
@@ -68,7 +76,8 @@ etcd::TxnRequest RollbackFence::plan_new_generation(const std::string& stored_va
   const auto [reservation_key, reservation] = encode_unknown_vnis_record();
   add_put(writes, reservation_key, reservation);
   cluster->set_has_discarded_sessions(true);
-  cluster->set_generation(generate_cluster_generation(cluster->generation(), WallTime(), random));
+  cluster->set_generation(generate_cluster_generation(
+      std::max(cluster->generation(), latest_generation), WallTime(), random));
   add_put(writes, std::string(cluster_record_key), encode_cluster_record(*cluster));
   return request;
 }

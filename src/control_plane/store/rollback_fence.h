@@ -18,6 +18,9 @@ class RollbackFence {
     return is_write_from_snapshot_ ? HistoryMark() : last_client_write_;
   }
 
+  // Returns zero without a readable cluster record.
+  [[nodiscard]] std::uint64_t get_cluster_generation() const;
+
   // Whether the stored cluster record differs from the recorded one.
   [[nodiscard]] bool has_other_cluster_record(const std::string& value) const {
     return value != cluster_record_;
@@ -29,9 +32,10 @@ class RollbackFence {
   // Returns a request that starts a new generation if the store has lost a recorded write of the
   // present one. stored_value is the store's cluster record. The request is empty if it has
   // another. With is_loss_proven, the lost write need not be a recorded one. A full store accepts
-  // it.
+  // it. The new generation exceeds latest_generation.
   [[nodiscard]] proto::etcd::TxnRequest plan_new_generation(const std::string& stored_value,
                                                             bool is_loss_proven,
+                                                            std::uint64_t latest_generation,
                                                             RandomSource& random) const;
 
  private:

@@ -1,7 +1,6 @@
 #include "control_plane/store/store_generation.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "shared/common/testing/virtual_event_loop.h"
@@ -64,6 +63,14 @@ class StoreGenerationTest : public testing::Test {
     members_[0] = {first_cluster_id + 1, encode_store_generation(generation), delay};
   }
 
+  void report_repair() {
+    proto::GenerationReport report;
+    report.set_store_id(first_cluster_id);
+    report.set_store_generation(1);
+    report.set_etcd_cluster_id(first_cluster_id + 1);
+    connection_->get_filter().record_report(report);
+  }
+
   // Of a range, a transaction and a watch.
   int count_accepted_calls(std::size_t index) {
     int count = 0;
@@ -78,7 +85,7 @@ class StoreGenerationTest : public testing::Test {
 
   VirtualEventLoop loop_;
   std::array<GenerationMember, 3> members_;
-  std::unique_ptr<EtcdConnection> connection_;
+  std::unique_ptr<FilteredConnection> connection_;
 };
 
 TEST_F(StoreGenerationTest, StoreThatWasNeverRepairedNeedsNoSetting) {
@@ -111,21 +118,54 @@ TEST_F(StoreGenerationTest, RunningClientLeavesLostMembersAtAnyAnswerOfTheRepair
   EXPECT_EQ(count_accepted_calls(0), 3);
 }
 
-TEST_F(StoreGenerationTest, KnownIssueUnpinnedClientUsesLostMembersWhileTheRepairedOneIsDown) {
+TEST_F(StoreGenerationTest, UnpinnedClientRefusesLostMembersOnceAPeerReportsTheRepair) {
   repair_from_first_member(1h);
   start_connection(0);
-  const int accepted_count = count_accepted_calls(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accepted_count, 0), "Which is: 3");
+  report_repair();
+  EXPECT_EQ(count_accepted_calls(1), 0);
+  EXPECT_FALSE(connection_->has_every_member_answered());
+  EXPECT_EQ(connection_->get_filter().make_report(first_cluster_id).store_generation(), 1);
 }
 
-// As after a pause of the client and the lost members. The repaired member would answer in 1 ms.
-TEST_F(StoreGenerationTest, KnownIssueRunningClientNeverAsksTheRepairedMember) {
+TEST_F(StoreGenerationTest, RepairIsForgottenOnceEveryMemberAnswersWithoutIt) {
+  repair_from_first_member(1ms);
+  start_connection(0);
+  report_repair();
+  ASSERT_EQ(count_accepted_calls(1), 0);
+
+  members_[0] = {};
+  loop_.run_for(1s);
+
+  EXPECT_EQ(count_accepted_calls(1), 3);
+}
+
+TEST_F(StoreGenerationTest, RunningClientFindsTheRepairedMember) {
   start_connection(0);
   loop_.run_for(1s);
   repair_from_first_member(1ms);
-  loop_.run_for(1min);
-  const int accepted_count = count_accepted_calls(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accepted_count, 0), "Which is: 3");
+  loop_.run_for(generation_validity);
+  EXPECT_EQ(count_accepted_calls(1), 0);
+}
+
+TEST_F(StoreGenerationTest, SilentMemberDelaysNoResponseOfARunningClient) {
+  members_[0].delay = 1h;
+  start_connection(0);
+  loop_.run_for(1s);
+  int count = 0;
+  for (int call_count = 1; call_count <= 1000; ++call_count) {
+    connection_->call_txn(1, {}, [&](const auto& response) { count += response.has_value(); });
+    loop_.run_for(7ms);
+    ASSERT_EQ(count, call_count);
+  }
+}
+
+TEST_F(StoreGenerationTest, CancelledWatchDropsItsHeldResponses) {
+  members_[0].delay = 1h;
+  start_connection(0);
+  connection_->start_watch(1, {}, [](const auto& /*response*/) { ADD_FAILURE(); });
+  loop_.run_for(10ms);
+  connection_->cancel_watch();
+  EXPECT_EQ(count_accepted_calls(1), 3);
 }
 
 TEST_F(StoreGenerationTest, AnotherStoreSupersedesNothing) {

@@ -1,64 +1,51 @@
 #include "control_plane/store_admin/cold_start_recorder.h"
 
-#include <fcntl.h>
-#include <poll.h>
-#include <sys/syscall.h>
-#include <sys/wait.h>
-#include <unistd.h>
+#include <thread>
 
 #include "control_plane/store/unknown_vnis.h"
+#include "control_plane/store_admin/etcd_command.h"
 #include "control_plane/store_admin/key_range.h"
+#include "control_plane/store_admin/peer_probe.h"
+#include "control_plane/store_admin/repair_generation.h"
+#include "shared/common/process.h"
 
 namespace ipsecgw {
 namespace {
 
-constexpr int retry_interval_milliseconds = 10;
+constexpr Duration record_retry_interval = 10ms;
+// The other starting members need this one's vote for their own writes. One that is slower waits
+// until this one runs again, and its own restart then costs an election.
+constexpr Duration private_etcd_stop_delay = 250ms;
 
-void reserve_vnis_after_signal(const StoreConfig& config, int pipe_descriptor,
-                               int process_descriptor) {
-  if (char signal = 0; read(pipe_descriptor, &signal, 1) != 1) return;
+Expected<void> write_cold_start(StoreClient& client, const Endpoint& endpoint,
+                                std::uint32_t min_generation) {
+  RETURN_IF_ERROR(client.check_quorum(endpoint));
   proto::etcd::TxnRequest request;
   const auto [key, value] = encode_unknown_vnis_record();
   // etcd charges only top-level puts to its quota.
   add_put_operation(*request.add_success()->mutable_txn(), key, value);
-  pollfd process{.fd = process_descriptor, .events = POLLIN};
-  while (poll(&process, 1, retry_interval_milliseconds) <= 0) {
-    // A new client has no reconnection backoff.
-    StoreClient client(config.tls.credentials);
-    if (client.call_method(config.local_member.client_endpoint, etcd_methods::txn, request)) return;
-  }
+  RETURN_IF_ERROR(client.call_method(endpoint, etcd_methods::txn, request));
+  if (min_generation > 0) RETURN_IF_ERROR(raise_store_generation(client, endpoint, min_generation));
+  return {};
 }
 
 }  // namespace
 
-Expected<ColdStartRecorder> ColdStartRecorder::start(const StoreConfig& config) {
-  std::array<int, 2> ends{};
-  if (pipe2(ends.data(), O_CLOEXEC) != 0) return make_system_error("cannot create a pipe");
-  const FileDescriptor read_end(ends[0]);
-  FileDescriptor write_end(ends[1]);
-  const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
-  if (!process.is_open()) return make_system_error("cannot open a pidfd");
-  const pid_t child = fork();
-  if (child == 0) {
-    // etcd would not reap a child of its own.
-    const pid_t helper = fork();
-    if (helper == 0) {
-      close(write_end.get_value());
-      reserve_vnis_after_signal(config, read_end.get_value(), process.get_value());
-    }
-    _exit(helper < 0 ? EXIT_FAILURE : EXIT_SUCCESS);
+Expected<void> record_cold_start(const StoreConfig& config, std::uint32_t min_generation,
+                                 const Task& before_stop) {
+  ASSIGN_OR_RETURN(const Endpoint endpoint, find_private_endpoint());
+  StoreConfig private_config = config;
+  private_config.metrics_endpoint.reset();  // It would report the member as healthy.
+  StoreClient client(config.tls.credentials);
+  for (ChildProcess etcd(make_etcd_command(private_config,
+                                           {"--listen-client-urls=" + format_store_url(endpoint)}));
+       etcd.is_running(); std::this_thread::sleep_for(record_retry_interval)) {
+    if (!write_cold_start(client, endpoint, min_generation)) continue;
+    std::this_thread::sleep_for(private_etcd_stop_delay);
+    before_stop();
+    return {};
   }
-  int status = 0;
-  if (child < 0 || waitpid(child, &status, 0) != child || status != 0) {
-    return make_system_error("cannot start a helper process");
-  }
-  return ColdStartRecorder(std::move(write_end));
-}
-
-Expected<void> ColdStartRecorder::record_cold_start() const {
-  if (write(pipe_.get_value(), "", 1) != 1)
-    return make_system_error("the helper process has ended");
-  return {};
+  return make_error(ErrorCode::internal, "etcd has ended before it had a quorum");
 }
 
 }  // namespace ipsecgw

@@ -164,7 +164,8 @@ std::vector<StoreMemberReport> inspect_store(StoreClient& client,
   return reports;
 }
 
-// A rebuild increments the generation by itself. A start from a majority of the disks cannot.
+// The members increment the generation before they serve, unless they have started without the
+// request. A running controller may use the lost members until its next poll.
 Expected<std::uint32_t> recover_quorum(StoreClient& client, const std::vector<Endpoint>& endpoints,
                                        const proto::StandbyRequest& request) {
   client.exclude_obsolete_generations({});  // The remaining disks may be old.
@@ -182,7 +183,12 @@ Expected<std::uint32_t> recover_quorum(StoreClient& client, const std::vector<En
     }
     if (const auto member =
             client.find_quorum_member({waiting_members.begin(), waiting_members.end()})) {
-      return raise_store_generation(client, *member, latest_number + 1);
+      const auto number = raise_store_generation(client, *member, latest_number + 1);
+      if (number) {
+        std::this_thread::sleep_for(generation_validity);
+        return *number;
+      }
+      reasons.push_back(number.error().message);
     }
     std::this_thread::sleep_for(poll_interval);
   }

@@ -39,11 +39,8 @@ MemberObservation to_observation(const std::string& name, const proto::StandbySt
 
 class StoreStarter {
  public:
-  StoreStarter(const StoreConfig& config, const ColdStartRecorder& cold_starts)
-      : config_(config),
-        cold_starts_(cold_starts),
-        directory_(config.data_directory),
-        client_(config.tls.credentials) {
+  explicit StoreStarter(const StoreConfig& config)
+      : config_(config), directory_(config.data_directory), client_(config.tls.credentials) {
     status_.set_name(config.local_member.name);
     status_.set_wait_reason("it is starting");
     status_.set_proposed_token(SecureRandom().generate_integer<std::uint64_t>() | 1U);
@@ -82,7 +79,7 @@ class StoreStarter {
   Expected<bool> attempt_start() {
     const Expected<void> space = directory_.check_free_space();
     status_.set_is_disk_full(!space);
-    if (!space) return apply_plan({StartAction::wait_for_operator, space.error().message});
+    if (!space) return apply_plan({StartAction::wait_for_operator, space.error().message}, {});
 
     std::vector<MemberObservation> others;
     std::vector<Endpoint> running_endpoints;
@@ -113,7 +110,7 @@ class StoreStarter {
         member.presence = MemberPresence::lost;
       }
     }
-    return apply_plan(plan_start(local, others));
+    return apply_plan(plan_start(local, others), others);
   }
 
   MemberObservation observe_member(const StoreMember& member) {
@@ -127,15 +124,30 @@ class StoreStarter {
     return status ? to_observation(member.name, *status) : observation;
   }
 
-  Expected<bool> apply_plan(const StartPlan& plan) {
+  Expected<bool> apply_plan(const StartPlan& plan, const std::vector<MemberObservation>& others) {
     if (plan.action == StartAction::start_alone) return start_alone(plan.replaced_generation);
     if (plan.action == StartAction::start) {
-      if (!status_.is_bootstrapping()) RETURN_IF_ERROR(cold_starts_.record_cold_start());
+      if (!status_.is_bootstrapping()) RETURN_IF_ERROR(start_without_quorum(others));
       return true;
     }
     if (plan.action == StartAction::announce_damage) status_.mutable_disk()->set_is_suspect(true);
     publish_status(plan);
     return false;
+  }
+
+  // The member raises the generation, because the command that requests a repair may be killed.
+  Expected<void> start_without_quorum(const std::vector<MemberObservation>& others) {
+    std::uint32_t min_generation = 0;
+    if (!repair_request_.lost_members().empty()) {
+      min_generation =
+          std::max(repair_request_.min_generation(), status_.disk().generation().number()) + 1;
+      for (const MemberObservation& member : others) {
+        min_generation = std::max(min_generation, member.disk.generation().number() + 1);
+      }
+    }
+    publish_status({StartAction::wait, "it has started, and waits for a quorum"});
+    log_info("starting etcd without clients, to record the start");
+    return record_cold_start(config_, min_generation, [this] { server_.reset(); });
   }
 
   void publish_status(const StartPlan& plan) {
@@ -186,7 +198,6 @@ class StoreStarter {
   }
 
   const StoreConfig& config_;
-  const ColdStartRecorder& cold_starts_;
   DataDirectory directory_;
   StoreClient client_;
   proto::StandbyStatus status_;
@@ -199,7 +210,6 @@ class StoreStarter {
 Expected<void> run_store(const StoreConfig& config) {
   clear_etcd_environment();
   RETURN_IF_ERROR(check_installed_etcd());
-  ASSIGN_OR_RETURN(const auto cold_starts, ColdStartRecorder::start(config));
   RETURN_IF_ERROR(create_private_directory(config.data_directory));
   // A second process on this directory would delete the staged files of the first. etcd does not
   // inherit the lock, but has its own.
@@ -207,7 +217,7 @@ Expected<void> run_store(const StoreConfig& config) {
   if (flock(lock.get_value(), LOCK_EX | LOCK_NB) != 0) {
     return make_system_error("cannot lock " + config.data_directory.string());
   }
-  ASSIGN_OR_RETURN(const auto options, StoreStarter(config, cold_starts).prepare_data_directory());
+  ASSIGN_OR_RETURN(const auto options, StoreStarter(config).prepare_data_directory());
   log_info("starting etcd as voting member {}", config.local_member.name);
   return execute_command(make_etcd_command(config, options));
 }

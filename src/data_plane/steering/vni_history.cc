@@ -1,33 +1,23 @@
 #include "data_plane/steering/vni_history.h"
 
-#include <cstdint>
-
 #include "shared/common/log.h"
 
 namespace ipsecgw {
-namespace {
-
-// Set in a key of VniTenants, above the 24 bits of the VNI, if its network was not deleted.
-constexpr std::uint32_t undeleted_network_flag = 1U << 31U;
-
-}  // namespace
 
 VniHistory::VniHistory(const std::string& saved_state) {
   proto::VniTenants state;
   if (!state.ParseFromString(saved_state)) return;
-  for (const auto& [key, tenant] : state.tenants()) {
-    const Vni vni = key & ~undeleted_network_flag;
-    last_tenants_[vni] = tenant;
-    if ((key & undeleted_network_flag) != 0) lost_vnis_.insert(vni);
-  }
+  last_tenants_.insert(state.tenants().begin(), state.tenants().end());
+  lost_vnis_.insert(state.undeleted_vnis().begin(), state.undeleted_vnis().end());
 }
 
 std::string VniHistory::export_state() const {
   proto::VniTenants state;
   for (const auto& [vni, tenant] : last_tenants_) {
-    const bool is_undeleted =
-        live_vnis_.contains(vni) || stale_vnis_.contains(vni) || lost_vnis_.contains(vni);
-    (*state.mutable_tenants())[is_undeleted ? vni | undeleted_network_flag : vni] = tenant;
+    (*state.mutable_tenants())[vni] = tenant;
+    if (live_vnis_.contains(vni) || stale_vnis_.contains(vni) || lost_vnis_.contains(vni)) {
+      state.add_undeleted_vnis(vni);
+    }
   }
   return state.SerializeAsString();
 }
@@ -37,7 +27,13 @@ void VniHistory::filter_update(proto::SteeringUpdate& update) {
     stale_vnis_.insert(live_vnis_.begin(), live_vnis_.end());
     live_vnis_.clear();
   }
-  for (const Vni vni : update.removed_vnis()) {
+  absl::flat_hash_set<Vni> deleted_vnis(update.removed_vnis().begin(), update.removed_vnis().end());
+  for (const proto::NetworkRecord& network : update.other_group_networks()) {
+    deleted_vnis.erase(network.vni());
+    admit_network(network);
+  }
+  update.clear_other_group_networks();
+  for (const Vni vni : deleted_vnis) {
     contested_networks_.erase(vni);
     suspended_networks_.erase(vni);
     live_vnis_.erase(vni);

@@ -15,7 +15,7 @@ namespace ipsecgw {
 // contests a network of the new generation's first table that has another. The store may also have
 // lost a VNI's network altogether. So if a network still existed at the end of its generation, a
 // later network of another tenant on its VNI is contested too, until the operator ends its
-// suspension.
+// suspension. The networks of every front-end group count, because a VNI can change groups.
 class VniHistory {
  public:
   // saved_state is empty, or from export_state() of the previous incarnation.

@@ -62,6 +62,21 @@ TEST(VniHistoryTest, BlocksAnEarlierTenantUntilItsSuspensionEnds) {
   EXPECT_TRUE(is_network_admitted(history, "first", 1));
 }
 
+TEST(VniHistoryTest, ContestsANetworkOfAnotherGroup) {
+  VniHistory history(make_state_after_handover());
+  apply_empty_table(history);
+  proto::SteeringUpdate update;
+  update.add_removed_vnis(100);
+  proto::NetworkRecord& network = *update.add_other_group_networks();
+  network.set_vni(100);
+  network.set_tenant("first");
+  network.set_uid(1);
+
+  history.filter_update(update);
+
+  EXPECT_THAT(history.get_contested_networks(), ElementsAre(Pair(100, 1)));
+}
+
 TEST(VniHistoryTest, AdmitsANetworkOfTheLastTenant) {
   VniHistory unchanged(make_state_after_handover());
   EXPECT_TRUE(is_network_admitted(unchanged, "second", 2));

@@ -46,6 +46,8 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
                       options.member.failure_domain, get_program_version()},
         cluster_generation_(options.cluster_generation),
         on_other_generation_(options.on_other_generation),
+        generations_(options.generations),
+        on_hello_(options.on_hello),
         warning_timer_(loop) {}
 
   ~GrpcTransport() override {
@@ -162,6 +164,7 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
     envelope.mutable_hello()->set_name(local_member_.name);
     envelope.mutable_hello()->set_failure_domain(local_member_.failure_domain);
     envelope.mutable_hello()->set_version(local_member_.version);
+    *envelope.mutable_hello()->mutable_generations() = generations_;
     stream.send_hello(envelope);
   }
 
@@ -192,11 +195,18 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
           quote_text(envelope.hello().version()), envelope.protocol_version(),
           local_member_.version, protocol_version);
     }
-    if (cluster_generation_ == 0) cluster_generation_ = envelope.cluster_generation();
+    if (!connection.peer) {
+      RETURN_IF_ERROR(parse_role(connection.stream->get_peer_common_name()));
+      on_hello_(envelope.hello());
+    }
+    if (cluster_generation_ == 0) {
+      cluster_generation_ = envelope.cluster_generation();
+      generations_ = envelope.hello().generations();
+    }
     if (envelope.cluster_generation() != 0 &&
         envelope.cluster_generation() != cluster_generation_) {
       if (connection.stream->get_peer_common_name() == "controller") {
-        report_other_generation(envelope.cluster_generation());
+        report_other_generation(envelope);
       }
       return make_error(ErrorCode::failed_precondition,
                         "cluster_generation is {:016x}, expected {:016x}",
@@ -217,12 +227,15 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
     return {};
   }
 
-  void report_other_generation(std::uint64_t generation) const {
+  void report_other_generation(const proto::Envelope& envelope) const {
     const bool has_controller = std::any_of(routes_.begin(), routes_.end(), [](const auto& route) {
       return route.second.role == Role::controller;
     });
-    if (local_member_.role == Role::controller || !has_controller ||
-        generation > cluster_generation_) {
+    const bool has_same_store =
+        generations_.store_id() != 0 &&
+        generations_.store_id() == envelope.hello().generations().store_id();
+    if (local_member_.role == Role::controller || (!has_controller && !has_same_store) ||
+        envelope.cluster_generation() > cluster_generation_) {
       on_other_generation_();
     }
   }
@@ -251,6 +264,8 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
   Member local_member_;
   std::uint64_t cluster_generation_;
   Task on_other_generation_;
+  proto::GenerationReport generations_;
+  std::function<void(const proto::Hello&)> on_hello_;
   MessageHandler handler_ = [](const Member&, const proto::ControlMessage&) {};
   // gRPC requires the service and the queue to outlive the server.
   grpc::AsyncGenericService service_;

@@ -1,6 +1,7 @@
 // The Transport of a real process: gRPC streams under mutual TLS.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "shared/common/event_loop.h"
@@ -20,8 +21,13 @@ struct GrpcTransportOptions {
   std::optional<Endpoint> listen_endpoint;
   std::uint64_t cluster_generation = 0;
   // Called on each refusal of a controller of another generation. A node or front end gets the call
-  // for an earlier generation only while it reaches no controller of its own.
+  // for an earlier generation only if that is of another store, and only while it reaches no
+  // controller of its own. An earlier one of its own store has lost writes, and is never joined.
   Task on_other_generation = leave_generation;
+  // Sent to each peer. Other roles than controllers adopt it together with cluster_generation.
+  proto::GenerationReport generations;
+  // Called for each authenticated peer, also if its generation is then refused.
+  std::function<void(const proto::Hello&)> on_hello = [](const proto::Hello&) {};
 };
 
 // Connects to every controller in the background, and reconnects until it is destroyed.
