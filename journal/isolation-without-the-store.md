@@ -42,11 +42,18 @@ All were rejected by argument, and none was built.
 | A VNI changes hands only after 30 days | It breaks programs that delete a network and reuse its VNI, and covers no older backup |
 | Order the tenants of a VNI by creation time | A clock that jumps would suspend a healthy network |
 
+## Two later corrections
+
+**The reservation precedes the first client.** A helper process used to write it once its member had a quorum, so a creation came first if the helpers stalled.
+Now the member first runs etcd on a private client endpoint, writes the record, and only then starts etcd for clients. That costs a second start of etcd in each cold start.
+A check by controllers was rejected: no transaction can compare etcd's term or member list, so it would not be atomic with the creation.
+
+**Every front end gets every network's tenant.** Each saw only its own group, so a VNI that the store returned to a network of another group was contested by nobody.
+Reporting remembered VNIs to the scheduler was rejected, because the front end would not see the operator end the suspension.
+
 ## What remains
 
 - A deployment without a shared directory needs one command after each restart of the whole store, before its next new network.
-- etcd replaces the process that starts it, so a helper process writes the reservation, as soon as its member has a quorum. Each starting member has one, and each retries every 10 ms.
-  A restarted controller needs `failure_timeout` to take the scheduler's lease. A creation could still come first if every helper stalls for longer than that.
 - A handover that no running front end remembers is an assumption, which [the manual](../docs/security.md#vnis-after-lost-writes) states.
 - The record of a deleted network's VNI stays, because without a lease only it tells which VNIs a lost member may forward.
 

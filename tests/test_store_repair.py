@@ -419,8 +419,6 @@ def test_unpinned_controller_learns_of_the_repair_from_its_peers(
 
     wait_until(has_refused_lost_members, "the controller has refused the lost members")
     assert not new_cluster.try_command("tenant create in-old-store")
-    store.start_processes("store-3")
-    store.wait_for_problem("store-1", "gave up; restart it")
     store.restart_processes(*store.names)
     store.wait_until_writable()
     assert "after-repair" in list_tenant_names(new_cluster)
