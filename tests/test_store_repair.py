@@ -72,7 +72,8 @@ def test_repair_from_stale_member_is_killed_at_every_step(
         record.reconnect_device()
         if is_repaired:
             break
-    assert call_number > 1
+    # Only a log with uncommitted entries is synced before the repair takes effect.
+    assert call_number > 1 or (system_call == "fsync" and has_crashed)
 
 
 @pytest.mark.parametrize("member_count", [3, 5])
