@@ -212,6 +212,23 @@ def test_packet_with_df_is_not_lost_on_a_path_without_icmp(
         site.check_large_packet()
 
 
+@pytest.mark.xfail(reason="without replies, every path gives the gateway the same input",
+                   raises=pytest.fail.Exception, strict=True)
+def test_packet_with_df_is_not_lost_if_the_device_answers_no_probe(tmp_path: Path) -> None:
+    with contextlib.ExitStack() as resources:
+        site = SmallMtuSite(tmp_path, resources, ip_version=4)
+        site.outside.drop_outgoing_packets("ip protocol icmp")
+        site.insert_router(resources)
+        site.connect_peer()
+        site.check_round_trip()
+        site.gateway.run_commands(
+            "nft add table ip replies",
+            "nft add chain ip replies input { type filter hook input priority 0 ; }",
+            "nft add rule ip replies input udp dport 4500 drop")
+
+        site.check_large_packet()
+
+
 def test_packet_with_df_is_not_lost_on_a_pppoe_path_without_icmp(tmp_path: Path,
                                                                  data_path: str) -> None:
     with contextlib.ExitStack() as resources:

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <thread>
 
@@ -36,9 +37,10 @@ class ProbeSocketsTest : public testing::Test {
                                              router_path));
   }
 
-  void open_sockets(const std::string& virtual_endpoint, const std::string& responder) {
+  void open_sockets(const std::string& virtual_endpoint, const std::string& responder,
+                    bool is_virtual = true) {
     config_ = {.nat_t_endpoint = make_endpoint(virtual_endpoint),
-               .has_virtual_addresses = true,
+               .has_virtual_addresses = is_virtual,
                .interface_names = {{{"wan0"}, {}}},
                .responders = {{{Endpoint{make_address(responder)}}, {}}}};
     proto::FrontendGroupRecord group;
@@ -63,6 +65,20 @@ class ProbeSocketsTest : public testing::Test {
     return "no reply";
   }
 
+  // Returns whether no injected reply arrives before the timeout.
+  bool is_injected_reply_filtered() {
+    for (const TimePoint deadline = Clock::now() + 20s; Clock::now() < deadline;) {
+      FrontendPolicy::Observation observation;
+      sockets_->update_observation(observation, Clock::now());
+      if (!observation.input.replies.empty()) return false;
+      for (const proto::EdgePath& path : observation.paths) {
+        if (path.is_injected()) std::ignore = sockets_->send_probe({path});
+      }
+      std::this_thread::sleep_for(10ms);
+    }
+    return true;
+  }
+
   PrivateNetwork router_;
   std::optional<PrivateNetwork> machine_;
   EdgeConfig config_;
@@ -72,6 +88,23 @@ class ProbeSocketsTest : public testing::Test {
 TEST_F(ProbeSocketsTest, VrrpBackupGetsRepliesOnItsOwnAddress) {
   open_sockets("10.1.0.1:4500", "10.1.0.2");
   EXPECT_EQ(wait_for_reply(), "wan0");
+}
+
+TEST_F(ProbeSocketsTest, InjectedIpv6ReplyArrives) {
+  PrivateNetwork::run_commands("ip link set lo up; ip address add fd00:9::1/128 dev lo");
+  open_sockets("[fd00:9::1]:4500", "fd00:1::2", /*is_virtual=*/false);
+  EXPECT_FALSE(is_injected_reply_filtered());
+}
+
+TEST_F(ProbeSocketsTest, KnownIssueIpv6FilterOnOneInterfaceIsNotFound) {
+  PrivateNetwork::run_commands(R"(
+      ip link set lo up
+      ip address add fd00:9::1/128 dev lo
+      nft add table ip6 edge
+      nft 'add chain ip6 edge input { type filter hook input priority 0 ; }'
+      nft add rule ip6 edge input iifname wan0 ip6 daddr fd00:9::1 drop)");
+  open_sockets("[fd00:9::1]:4500", "fd00:1::2", /*is_virtual=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_injected_reply_filtered()), "is_injected_reply_filtered");
 }
 
 // The router has no route to 10.9.0.14, so a probe from that address gets no reply.
