@@ -135,7 +135,6 @@ std::vector<Metric> ForwarderThread::collect_metrics() const {
 }
 
 TimePoint ForwarderThread::finish_iteration(TimePoint current_time) {
-  if (edge_) limit_floods(current_time);
   if (steering_) steering_->update_paths(current_time);
   const bool was_ready = forwarder_->is_ready();
   const TimePoint deadline = forwarder_->finish_iteration(current_time);
@@ -149,18 +148,6 @@ TimePoint ForwarderThread::finish_iteration(TimePoint current_time) {
   return deadline;
 }
 
-void ForwarderThread::limit_floods(TimePoint current_time) {
-  const Backlog backlog{std::max(edge_->get_queue_occupancy(), link_socket_->get_queue_occupancy()),
-                        forwarder_->get_packet_router().get_queue_delay()};
-  const IngressRules* rules = flood_limiter_->finish_iteration(backlog, current_time);
-  if (rules == nullptr) return;
-  if (const Expected<void> result = edge_->set_ingress_rules(*rules); !result) {
-    log_error("cannot filter a flood: {error}", result.error().to_string());
-    return;
-  }
-  flood_limiter_->confirm_rules(Clock::now());
-}
-
 void ForwarderThread::maintain_edge() {
   if (edge_) edge_->run_maintenance(*thread_, forwarder_->get_packet_router());
 }
@@ -172,10 +159,6 @@ void ForwarderThread::open_edge() {
       SocketEdge::open(edge_config_, counters_.drops)
           .map([this](std::unique_ptr<SocketEdge>&& edge) {
             edge_ = std::move(edge);
-            flood_limiter_.emplace(forwarder_->get_table(),
-                                   SecureRandom().generate_integer<std::uint32_t>(),
-                                   counters_.drops);
-            forwarder_->get_packet_router().set_flood_limiter(*flood_limiter_);
             forwarder_->get_packet_router().open_edge(edge_->get_outputs());
             edge_->add_inputs(*thread_, forwarder_->get_packet_router());
             maintain_edge();

@@ -54,7 +54,6 @@ class ForwarderThread {
 
   // These run on the packet thread.
   TimePoint finish_iteration(TimePoint current_time);
-  void limit_floods(TimePoint current_time);
   void open_edge();
   void maintain_edge();
   void post_events();
@@ -75,7 +74,6 @@ class ForwarderThread {
   int deferred_renewal_count_ = 0;
   std::optional<Forwarder> forwarder_;
   std::unique_ptr<SocketEdge> edge_;
-  std::optional<FloodLimiter> flood_limiter_;  // Replaced with edge_.
   TimePoint edge_maintenance_time_;
   bool is_edge_withdrawn_ = false;
   bool are_events_in_flight_ = false;

@@ -22,9 +22,6 @@ Expected<std::unique_ptr<SocketEdge>> SocketEdge::open(const EdgeConfig& config,
   };
   ASSIGN_OR_RETURN(edge->nat_t_, open_socket(config.nat_t_endpoint));
   ASSIGN_OR_RETURN(edge->ike_, open_socket(config.ike_endpoint));
-  edge->filtered_sockets_ = {{edge->vxlan_.get(), ingress_side_tenant},
-                             {edge->nat_t_.get(), ingress_side_peer},
-                             {edge->ike_.get(), ingress_side_peer}};
   if (config.accepts_raw_esp) {
     const UdpSocketOptions options = edge->make_options(config.nat_t_endpoint, /*uses_gro=*/false);
     ASSIGN_OR_RETURN(edge->raw_esp_sender_,
@@ -65,7 +62,6 @@ void SocketEdge::run_maintenance(PacketThread& thread, PacketRouter& router) {
   if (!receiver) return log_error("cannot receive raw ESP: {}", receiver.error().to_string());
   raw_esp_lock_.emplace(std::move(*lock));
   raw_esp_receiver_ = std::move(*receiver);
-  filtered_sockets_.emplace_back(raw_esp_receiver_.get(), ingress_side_peer);
   thread.add_input(*raw_esp_receiver_,
                    std::bind_front(&PacketRouter::handle_nat_t_datagrams, &router));
 }
@@ -85,17 +81,11 @@ void SocketEdge::release_input() {
 
 double SocketEdge::get_queue_occupancy() const {
   double occupancy = 0;
-  for (const auto& [socket, side] : filtered_sockets_) {
-    occupancy = std::max(occupancy, socket->get_queue_occupancy());
+  for (const UdpSocket* socket :
+       {vxlan_.get(), nat_t_.get(), ike_.get(), raw_esp_receiver_.get()}) {
+    if (socket != nullptr) occupancy = std::max(occupancy, socket->get_queue_occupancy());
   }
   return occupancy;
-}
-
-Expected<void> SocketEdge::set_ingress_rules(const IngressRules& rules) {
-  for (const auto& [socket, side] : filtered_sockets_) {
-    RETURN_IF_ERROR(socket->set_ingress_rules(rules, side));
-  }
-  return {};
 }
 
 UdpSocketOptions SocketEdge::make_options(const Endpoint& endpoint, bool uses_gro) const {

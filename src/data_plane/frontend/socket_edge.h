@@ -29,8 +29,6 @@ class SocketEdge {
 
   // Returns the share of the fullest receive queue that its latest read left occupied.
   [[nodiscard]] double get_queue_occupancy() const;
-  // Has the kernel apply rules before every receive queue, in place of the previous ones.
-  [[nodiscard]] Expected<void> set_ingress_rules(const IngressRules& rules);
 
  private:
   SocketEdge(const EdgeConfig& config, DropCounters& drops)
@@ -49,7 +47,6 @@ class SocketEdge {
   std::optional<FileDescriptor> raw_esp_lock_;
   std::unique_ptr<UdpSocket> raw_esp_receiver_;
   std::unique_ptr<UdpSocket> too_big_receiver_;  // Null without CAP_NET_RAW.
-  std::vector<std::pair<UdpSocket*, IngressSide>> filtered_sockets_;
 };
 
 }  // namespace ipsecgw

@@ -15,8 +15,6 @@ constexpr std::size_t buffer_size = 65'536 + 23 * 64;
 // the cache and touch new pages in every later buffer, so that a backlog would grow by itself.
 constexpr std::size_t max_batch_byte_count = std::size_t{256} << 10U;
 constexpr std::size_t max_first_request_count = 24;
-// Below this, the drops of a socket with a filter are taken to be the filter's.
-constexpr double min_overflow_occupancy = 0.9;
 
 template <typename Value>
 Value read_control_message(const cmsghdr* control) {
@@ -86,16 +84,6 @@ ReceivedBatch UdpReceiver::receive_batch() {
   return {.datagrams = datagrams_, .is_full = request_count == 0, .read_time = read_time};
 }
 
-Expected<void> UdpReceiver::set_filter(SocketFilter filter) {
-  if (std::ranges::equal(std::as_bytes(std::span(filter)), std::as_bytes(std::span(filter_))))
-    return {};
-  read_queue_state();  // Both calls separate the drops with a filter from those without one.
-  RETURN_IF_ERROR(attach_filter(descriptor_, filter));
-  if (filter.empty()) read_queue_state();
-  filter_ = std::move(filter);
-  return {};
-}
-
 // SO_RXQ_OVFL would save the system call, but it can crash the thread (journal/flood-filter.md).
 void UdpReceiver::read_queue_state() {
   std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
@@ -104,9 +92,7 @@ void UdpReceiver::read_queue_state() {
   IPSECGW_CHECK(status == 0, "SO_MEMINFO failed with errno={}", errno);
   queue_occupancy_ = static_cast<double>(values[SK_MEMINFO_RMEM_ALLOC]) / values[SK_MEMINFO_RCVBUF];
   const std::uint32_t previous_count = std::exchange(kernel_drop_count_, values[SK_MEMINFO_DROPS]);
-  if (filter_.empty() || queue_occupancy_ >= min_overflow_occupancy) {
-    drops_.count_drop(DropReason::receive_buffer_full, kernel_drop_count_ - previous_count);
-  }
+  drops_.count_drop(DropReason::receive_buffer_full, kernel_drop_count_ - previous_count);
 }
 
 void UdpReceiver::reset_header(std::size_t message_index) {

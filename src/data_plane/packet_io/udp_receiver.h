@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "data_plane/packet_io/socket_address.h"
-#include "data_plane/packet_io/socket_filter.h"
 #include "data_plane/packet_io/udp_socket.h"
 
 namespace ipsecgw {
@@ -19,7 +18,6 @@ class UdpReceiver {
 
   [[nodiscard]] ReceivedBatch receive_batch();
   [[nodiscard]] double get_queue_occupancy() const { return queue_occupancy_; }
-  [[nodiscard]] Expected<void> set_filter(SocketFilter filter);
 
  private:
   // What one element of headers_ points to, apart from its buffer.
@@ -41,7 +39,6 @@ class UdpReceiver {
   Endpoint local_endpoint_;
   bool accepts_steered_datagrams_;
   DropCounters& drops_;
-  SocketFilter filter_;
   double queue_occupancy_ = 0;
   std::uint32_t kernel_drop_count_ = 0;
   std::size_t fitting_count_ = SIZE_MAX;  // How many messages of the latest mean size fill a batch.

@@ -1,11 +1,11 @@
 #include "data_plane/packet_io/udp_socket.h"
 
 #include <absl/functional/function_ref.h>
+#include <linux/filter.h>
 #include <netinet/icmp6.h>
 #include <netinet/ip_icmp.h>
 #include <netinet/udp.h>
 
-#include "data_plane/packet_io/socket_filter.h"
 #include "data_plane/packet_io/udp_receiver.h"
 #include "data_plane/packet_io/udp_sender.h"
 #include "shared/common/file_descriptor.h"
@@ -115,10 +115,6 @@ class KernelUdpSocket : public UdpSocket {
   ReceivedBatch receive_batch() override { return receiver_.receive_batch(); }
   double get_queue_occupancy() const override { return receiver_.get_queue_occupancy(); }
 
-  Expected<void> set_ingress_rules(const IngressRules& rules, IngressSide side) override {
-    return receiver_.set_filter(compile_ingress_rules(rules, side, local_endpoint_));
-  }
-
   void send_batch(std::span<const OutgoingDatagram> datagrams) override {
     datagrams = datagrams.subspan(sender_.send_batch(datagrams));
     if (datagrams.empty()) return;
@@ -168,6 +164,15 @@ class RawIpv4Socket final : public KernelUdpSocket {
  private:
   std::vector<ReceivedDatagram> datagrams_;
 };
+
+Expected<void> discard_input(int descriptor) {
+  sock_filter instruction{.code = BPF_RET, .k = 0};
+  const sock_fprog program{.len = 1, .filter = &instruction};
+  if (setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program)) != 0) {
+    return make_system_error("set socket option SO_ATTACH_FILTER");
+  }
+  return {};
+}
 
 Expected<void> filter_icmp(int descriptor, int type) {
   constexpr int icmp_filter_option = 1;  // <linux/icmp.h> conflicts with the C library's headers.

@@ -4,7 +4,6 @@
 #include <memory>
 #include <string>
 
-#include "data_plane/packet_io/ingress_rules.h"
 #include "shared/common/error.h"
 #include "shared/packet/datagram.h"
 #include "shared/packet/drop_reason.h"
@@ -77,11 +76,6 @@ class UdpSocket : public DatagramInput, public DatagramOutput {
 
   // Returns the share of the receive buffer that the latest receive_batch() left occupied.
   [[nodiscard]] virtual double get_queue_occupancy() const = 0;
-
-  // Has the kernel apply the rules of side before it queues a datagram. It counts those drops with
-  // overflows, so while there are rules, receive_buffer_full counts only at a high occupancy.
-  [[nodiscard]] virtual Expected<void> set_ingress_rules(const IngressRules& rules,
-                                                         IngressSide side) = 0;
 };
 
 }  // namespace ipsecgw

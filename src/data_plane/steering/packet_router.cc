@@ -67,14 +67,12 @@ PacketRouter::PacketRouter(const SteeringTable& table, LinkPort& port, NodeLinks
       vtep_prober_(underlay_mtu) {}
 
 template <typename Handler>
-void PacketRouter::handle_edge_batch(IngressSide side, std::span<const ReceivedDatagram> datagrams,
+void PacketRouter::handle_edge_batch(std::span<const ReceivedDatagram> datagrams,
                                      Handler handle_datagram) {
   for (const ReceivedDatagram& datagram : datagrams) {
     const Verdict verdict = handle_datagram(datagram);
     if (!verdict) counters_.drops.count_drop(verdict.error());
     counters_.received_bytes.increment(datagram.payload.size());
-    if (flood_limiter_ != nullptr)
-      flood_limiter_->record_datagram(side, datagram, verdict.has_value());
   }
 }
 
@@ -82,7 +80,7 @@ void PacketRouter::handle_ike_datagrams(std::span<const ReceivedDatagram> datagr
                                         TimePoint current_time) {
   counters_.received_from_peers.increment(datagrams.size());
   congestion_.record_batch(datagrams);
-  handle_edge_batch(ingress_side_peer, datagrams, [&](const ReceivedDatagram& datagram) {
+  handle_edge_batch(datagrams, [&](const ReceivedDatagram& datagram) {
     if (handle_mtu_probe_reply(datagram.payload, current_time)) return Verdict();
     return ike_queue_.add_datagram(datagram, /*is_nat_t_port=*/false, current_time);
   });
@@ -93,7 +91,7 @@ void PacketRouter::handle_nat_t_datagrams(std::span<const ReceivedDatagram> data
   counters_.received_from_peers.increment(datagrams.size());
   congestion_.record_batch(datagrams);
   prefetch_workers(table_, datagrams);
-  handle_edge_batch(ingress_side_peer, datagrams, [&](const ReceivedDatagram& datagram) {
+  handle_edge_batch(datagrams, [&](const ReceivedDatagram& datagram) {
     return handle_nat_t_datagram(datagram, current_time);
   });
 }
@@ -102,7 +100,7 @@ void PacketRouter::handle_vxlan_datagrams(std::span<const ReceivedDatagram> data
   counters_.received_from_tenants.increment(datagrams.size());
   congestion_.record_batch(datagrams);
   prefetch_networks(table_, datagrams);
-  handle_edge_batch(ingress_side_tenant, datagrams, [this](const ReceivedDatagram& datagram) {
+  handle_edge_batch(datagrams, [this](const ReceivedDatagram& datagram) {
     return handle_vxlan_datagram(datagram);
   });
 }

@@ -5,7 +5,6 @@
 #include "data_plane/steering/congestion_notifier.h"
 #include "data_plane/steering/device_prober.h"
 #include "data_plane/steering/drop_accounts.h"
-#include "data_plane/steering/flood_limiter.h"
 #include "data_plane/steering/ike_queue.h"
 #include "data_plane/steering/node_links.h"
 #include "data_plane/steering/path_mtu_log.h"
@@ -53,10 +52,6 @@ class PacketRouter {
   // It then ignores the nodes' probes, so that they select another egress, but still forwards every
   // packet.
   void set_egress_declined(bool is_declined) { is_egress_declined_ = is_declined; }
-  // limiter receives every edge datagram from now on.
-  void set_flood_limiter(FloodLimiter& limiter) { flood_limiter_ = &limiter; }
-  // Returns the delay in the slowest queue that was read since finish_iteration().
-  [[nodiscard]] Duration get_queue_delay() const { return congestion_.get_queue_delay(); }
 
   void handle_ike_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
   // Takes raw ESP too.
@@ -82,8 +77,7 @@ class PacketRouter {
   using Verdict = Expected<void, DropReason>;
 
   template <typename Handler>
-  void handle_edge_batch(IngressSide side, std::span<const ReceivedDatagram> datagrams,
-                         Handler handle_datagram);
+  void handle_edge_batch(std::span<const ReceivedDatagram> datagrams, Handler handle_datagram);
   Verdict handle_nat_t_datagram(const ReceivedDatagram& datagram, TimePoint current_time);
   Verdict handle_vxlan_datagram(const ReceivedDatagram& datagram);
   Verdict handle_link_record(const ReceivedRecord& record);
@@ -118,7 +112,6 @@ class PacketRouter {
   // Anyone can forge such replies, and no tunnel's policer counts them.
   RateLimiter mtu_probe_reply_limiter_{20us, /*burst_size=*/4096};
   std::optional<EdgeOutputs> edge_;
-  FloodLimiter* flood_limiter_ = nullptr;
   bool is_egress_declined_ = false;
   // They alias the records of one handle_link_segments() call.
   std::vector<OutgoingDatagram> peer_datagrams_;
