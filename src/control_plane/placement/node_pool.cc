@@ -122,6 +122,10 @@ void NodePool::replace_share(const WorkerId& worker, const Rate& previous_share,
   nodes_[iterator->second].workers.at(worker.index).replace_share(previous_share, share);
 }
 
+void NodePool::set_unlisted_shares(const WorkerId& worker, const Rate& shares) {
+  nodes_[node_indexes_.at(worker.owner)].workers.at(worker.index).set_unlisted_shares(shares);
+}
+
 void NodePool::set_shared_commitment(const std::string& tenant,
                                      const SharedCommitment& commitment) {
   if (const auto previous = shared_commitments_.extract(tenant)) {

@@ -95,6 +95,8 @@ class NodePool {
 
   void add_load(const WorkerId& worker, Load load);
   void replace_share(const WorkerId& worker, const Rate& previous_share, const Rate& share);
+  // worker must be in the pool.
+  void set_unlisted_shares(const WorkerId& worker, const Rate& shares);
 
   // Does not check capacity.
   void set_shared_commitment(const std::string& tenant, const SharedCommitment& commitment);

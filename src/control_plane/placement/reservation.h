@@ -72,6 +72,11 @@ class WorkerReservation {
   void replace_share(const Rate& previous_share, const Rate& share) {
     (shares_ -= previous_share) += share;
   }
+  // Replaces the part of those that is known only as a total.
+  void set_unlisted_shares(const Rate& shares) {
+    replace_share(std::exchange(unlisted_shares_, shares), shares);
+  }
+  [[nodiscard]] bool has_unlisted_shares() const { return unlisted_shares_ != Rate{}; }
   [[nodiscard]] const Rate& get_shares() const { return shares_; }
   [[nodiscard]] double get_committed_utilization(const Rate& added = {}) const {
     return (assigned_ + shares_ + added).get_utilization(capacity_) / overcommit_ratio_;
@@ -120,6 +125,7 @@ class WorkerReservation {
   Load load_ = 0;
   Rate assigned_;
   Rate shares_;
+  Rate unlisted_shares_;
   Rate departing_;
   std::uint64_t departure_count_ = 0;
   absl::flat_hash_map<FailureDomainIndex, Rate> standby_;

@@ -62,7 +62,10 @@ void ReservationTable::insert_tunnel(TunnelIndex index, TunnelReservation tunnel
   reservation_count_ += 1 + tunnel.sources.size();
   tunnels_by_owner_[tunnel.worker.owner].insert(index);
   tunnels_by_owner_[tunnel.fallback.owner].insert(index);
-  tunnels_by_tenant_[tunnel.tenant].insert(index);
+  TenantEntry& tenant = tenants_[tunnel.tenant];
+  tenant.tunnels.insert(index);
+  count_tunnel(tenant.workers, tunnel, 1);
+  if (tunnel.share != Rate{}) tunnels_with_shares_.insert(index);
   if (!tunnel.original_domain.empty()) displaced_tunnels_.insert(index);
   const bool is_new = tunnels_.insert({index, std::move(tunnel)}).second;
   IPSECGW_CHECK(is_new, "tunnel index {} already has a reservation", index);
@@ -74,9 +77,11 @@ TunnelReservation ReservationTable::extract_tunnel(TunnelIndex index) {
   TunnelReservation tunnel = std::move(entry.mapped());
   pool_.remove_reservation(tunnel);
   displaced_tunnels_.erase(index);
-  const auto tenant = tunnels_by_tenant_.find(tunnel.tenant);
-  tenant->second.erase(index);
-  if (tenant->second.empty()) tunnels_by_tenant_.erase(tenant);
+  tunnels_with_shares_.erase(index);
+  const auto tenant = tenants_.find(tunnel.tenant);
+  tenant->second.tunnels.erase(index);
+  count_tunnel(tenant->second.workers, tunnel, -1);
+  if (tenant->second.tunnels.empty()) tenants_.erase(tenant);
   reservation_count_ -= 1 + tunnel.sources.size();
   for (const OwnerId& owner : {tunnel.worker.owner, tunnel.fallback.owner}) {
     auto& indexes = tunnels_by_owner_[owner];
@@ -101,6 +106,11 @@ void ReservationTable::set_load(TunnelIndex index, Load load) {
 void ReservationTable::set_share(TunnelIndex index, const Rate& share) {
   TunnelReservation& tunnel = tunnels_.at(index);
   pool_.replace_share(tunnel.worker, std::exchange(tunnel.share, share), share);
+  if (share == Rate{}) {
+    tunnels_with_shares_.erase(index);
+  } else {
+    tunnels_with_shares_.insert(index);
+  }
 }
 
 void ReservationTable::set_shared_commitment(const std::string& tenant,
@@ -113,9 +123,29 @@ void ReservationTable::set_shared_commitment(const std::string& tenant,
 
 const absl::btree_set<TunnelIndex>& ReservationTable::get_tenant_tunnels(
     const std::string& tenant) const {
-  static const absl::btree_set<TunnelIndex> empty_set;
-  const auto entry = tunnels_by_tenant_.find(tenant);
-  return entry == tunnels_by_tenant_.end() ? empty_set : entry->second;
+  return get_tenant_entry(tenant).tunnels;
+}
+
+const ReservationTable::TenantWorkers& ReservationTable::get_tenant_workers(
+    const std::string& tenant) const {
+  return get_tenant_entry(tenant).workers;
+}
+
+const ReservationTable::TenantEntry& ReservationTable::get_tenant_entry(
+    const std::string& tenant) const {
+  static const TenantEntry empty_entry;
+  const auto entry = tenants_.find(tenant);
+  return entry == tenants_.end() ? empty_entry : entry->second;
+}
+
+void ReservationTable::count_tunnel(TenantWorkers& workers, const TunnelReservation& tunnel,
+                                    int increment) {
+  for (const auto& [worker, count] : {std::pair(tunnel.worker, &TunnelCounts::assigned_count),
+                                      std::pair(tunnel.fallback, &TunnelCounts::fallback_count)}) {
+    TunnelCounts& counts = workers[worker];
+    counts.*count += increment;
+    if (counts.assigned_count == 0 && counts.fallback_count == 0) workers.erase(worker);
+  }
 }
 
 std::vector<TunnelIndex> ReservationTable::list_assigned_tunnels(const OwnerId& owner) const {

@@ -1,6 +1,7 @@
 // The reservation of every tunnel, and the pool on which they are held.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include "control_plane/placement/node_pool.h"
@@ -20,6 +21,13 @@ class ReservationTable {
     std::function<void()> on_move_completion;  // The source of a move is free again.
   };
 
+  // Of one tenant's tunnels on one worker.
+  struct TunnelCounts {
+    std::int32_t assigned_count = 0;
+    std::int32_t fallback_count = 0;
+  };
+  using TenantWorkers = absl::btree_map<WorkerId, TunnelCounts>;
+
   ReservationTable(const ClusterState& state, const PoolOptions& options, Callbacks callbacks);
   ReservationTable(const ReservationTable&) = delete;
   ReservationTable& operator=(const ReservationTable&) = delete;
@@ -36,6 +44,9 @@ class ReservationTable {
   // Records what a summary of the tunnel's worker says.
   void set_load(TunnelIndex index, Load load);
   void set_share(TunnelIndex index, const Rate& share);
+  void set_unlisted_shares(const WorkerId& worker, const Rate& shares) {
+    pool_.set_unlisted_shares(worker, shares);
+  }
   void set_shared_commitment(const std::string& tenant, const SharedCommitment& commitment);
   void set_wall_time(WallTime time) { pool_.set_wall_time(time); }
 
@@ -49,6 +60,9 @@ class ReservationTable {
   // The result is valid until the next change.
   [[nodiscard]] const absl::btree_set<TunnelIndex>& get_tenant_tunnels(
       const std::string& tenant) const;
+  // Likewise. It includes failed workers.
+  [[nodiscard]] const TenantWorkers& get_tenant_workers(const std::string& tenant) const;
+  [[nodiscard]] const auto& get_tunnels_with_shares() const { return tunnels_with_shares_; }
 
   // The tunnels that have an original_domain.
   [[nodiscard]] const auto& get_displaced_tunnels() const { return displaced_tunnels_; }
@@ -70,6 +84,14 @@ class ReservationTable {
   }
 
  private:
+  struct TenantEntry {
+    absl::btree_set<TunnelIndex> tunnels;
+    TenantWorkers workers;
+  };
+
+  // increment is 1 or -1.
+  static void count_tunnel(TenantWorkers& workers, const TunnelReservation& tunnel, int increment);
+  [[nodiscard]] const TenantEntry& get_tenant_entry(const std::string& tenant) const;
   // Returns whether the pool changed.
   bool update_node(const OwnerId& owner);
 
@@ -78,7 +100,8 @@ class ReservationTable {
   NodePool pool_;
   absl::flat_hash_map<TunnelIndex, TunnelReservation> tunnels_;
   std::map<OwnerId, absl::btree_set<TunnelIndex>> tunnels_by_owner_;
-  absl::flat_hash_map<std::string, absl::btree_set<TunnelIndex>> tunnels_by_tenant_;
+  absl::flat_hash_map<std::string, TenantEntry> tenants_;
+  absl::btree_set<TunnelIndex> tunnels_with_shares_;
   absl::btree_set<TunnelIndex> displaced_tunnels_;
   std::size_t reservation_count_ = 0;
   std::vector<Subscription> subscriptions_;

@@ -1,4 +1,4 @@
-// Divides one dimension of a tenant's commitment or peak rate between workers.
+// Divides one dimension of a tenant's shared commitment between workers.
 #pragma once
 
 #include <span>

@@ -5,68 +5,108 @@
 namespace ipsecgw {
 
 void DemandTracker::handle_report(const WorkerId& worker, const proto::WorkerDemand& report) {
-  Report& entry = reports_[worker] = {};
+  remove_report(worker);
   for (const proto::TenantDemand& tenant : report.tenants()) {
-    entry.committed_traffic[tenant.tenant()] = to_two_way_rate(tenant.committed());
-    entry.forwarded_traffic[tenant.tenant()] = to_two_way_rate(tenant.forwarded());
-    for (const proto::TunnelDemand& tunnel : tenant.tunnels()) {
-      entry.demands[tunnel.tunnel_index()] = {to_two_way_rate(tunnel.excess()), tunnel.is_shed(),
-                                              tunnel.is_capped()};
+    if (reports_[tenant.tenant()].emplace(worker, tenant).second) {
+      reported_tenants_[worker].push_back(tenant.tenant());
     }
   }
 }
 
-Demand DemandTracker::update_demand(TunnelIndex index, const TunnelReservation& tunnel,
-                                    bool is_moving, TimePoint current_time) {
-  Entry entry{.worker = tunnel.worker};
-  const auto get_bit_rate = [](const Entry& other) {
-    return other.demand.excess.get_mean().bits_per_second;
-  };
-  const auto merge_report = [&](const WorkerId& worker) {
-    const auto& demands = reports_[worker].demands;
-    const auto reported = demands.find(index);
-    if (reported != demands.end() && get_bit_rate({reported->second}) >= get_bit_rate(entry)) {
-      entry.demand = reported->second;
-    }
-  };
-  merge_report(tunnel.worker);
-  for (const WorkerId& source : tunnel.sources) merge_report(source);
-  if (const auto position = previous_entries_.find(index); position != previous_entries_.end()) {
-    const Entry& previous = position->second;
-    entry.hold_end_time = previous.worker != tunnel.worker || is_moving
-                              ? current_time + 3 * share_interval
-                              : previous.hold_end_time;
-    if (current_time < entry.hold_end_time && get_bit_rate(previous) > get_bit_rate(entry)) {
-      entry.demand = previous.demand;
+void DemandTracker::remove_report(const WorkerId& worker) {
+  const auto entry = reported_tenants_.extract(worker);
+  if (entry.empty()) return;
+  for (const std::string& tenant : entry.mapped()) {
+    const auto reports = reports_.find(tenant);
+    reports->second.erase(worker);
+    if (reports->second.empty()) reports_.erase(reports);
+  }
+}
+
+const DemandTracker::Reports& DemandTracker::get_reports(const std::string& tenant) const {
+  static const Reports empty_reports;
+  const auto reports = reports_.find(tenant);
+  return reports == reports_.end() ? empty_reports : reports->second;
+}
+
+void DemandTracker::track_departure(TunnelIndex index, const WorkerId& source) {
+  const TunnelReservation* tunnel = reservations_.find_tunnel(index);
+  if (tunnel == nullptr) return;
+  const auto entries = entries_.find(tunnel->tenant);
+  if (entries == entries_.end() || entries->second.contains(index)) return;
+  if (!get_reports(tunnel->tenant).contains(source)) return;
+  proto::TenantDemand& report = reports_.at(tunnel->tenant).at(source);
+  const auto listed =
+      std::ranges::find(report.tunnels(), index, &proto::TunnelDemand::tunnel_index);
+  Demand demand;
+  if (listed != report.tunnels().end()) {
+    demand = Demand::from_proto(*listed);
+  } else if (const std::uint32_t count = report.unlisted_tunnel_count(); count > 0) {
+    const TwoWayRate total = to_two_way_rate(report.unlisted_total().excess());
+    demand.excess = total * (1.0 / count);
+    *report.mutable_unlisted_total()->mutable_excess() = to_proto(total * (1 - 1.0 / count));
+    report.set_unlisted_tunnel_count(count - 1);
+  }
+  if (demand.get_bit_rate() > 0) entries->second[index] = {{demand, source}};
+}
+
+std::map<TunnelIndex, TrackedDemand> DemandTracker::update_demands(const std::string& tenant,
+                                                                   TimePoint current_time) {
+  std::map<TunnelIndex, Entry> entries;
+  for (const auto& [worker, report] : get_reports(tenant)) {
+    for (const proto::TunnelDemand& listed : report.tunnels()) {
+      const TunnelReservation* tunnel = find_tunnel(listed.tunnel_index(), tenant);
+      if (tunnel == nullptr) continue;
+      const WorkerId& running_worker = get_running_worker(*tunnel);
+      if (worker != running_worker && worker != tunnel->worker && !tunnel->sources.contains(worker))
+        continue;
+      Entry& entry = entries[listed.tunnel_index()];
+      entry.worker = running_worker;
+      entry.is_listed |= worker == running_worker;
+      entry.demand =
+          std::ranges::max(entry.demand, Demand::from_proto(listed), {}, &Demand::get_bit_rate);
     }
   }
-  entry.demand.is_arriving =
-      get_bit_rate(entry) > 0 && (is_moving || current_time < entry.hold_end_time);
-  if (get_bit_rate(entry) > 0) entries_[index] = entry;
-  return entry.demand;
-}
-
-TwoWayRate DemandTracker::get_committed_traffic(const WorkerId& worker,
-                                                const std::string& tenant) const {
-  const auto report = reports_.find(worker);
-  if (report == reports_.end()) return {};
-  const auto traffic = report->second.committed_traffic.find(tenant);
-  return traffic == report->second.committed_traffic.end() ? TwoWayRate{} : traffic->second;
-}
-
-absl::flat_hash_map<std::string, TwoWayRate> DemandTracker::take_forwarded_traffic() {
-  absl::flat_hash_map<std::string, TwoWayRate> totals;
-  for (auto& [worker, report] : reports_) {
-    for (const auto& [tenant, rate] : report.forwarded_traffic) totals[tenant] += rate;
-    report.forwarded_traffic.clear();
+  for (const auto& [index, previous] : entries_[tenant]) {
+    const TunnelReservation* tunnel = find_tunnel(index, tenant);
+    if (tunnel == nullptr) continue;
+    Entry& entry = entries[index];
+    entry.worker = get_running_worker(*tunnel);
+    const bool is_moving = previous.worker != tunnel->worker || entry.worker != tunnel->worker ||
+                           !tunnel->sources.empty();
+    entry.hold_end_time = is_moving ? current_time + 3 * share_interval : previous.hold_end_time;
+    if (current_time < entry.hold_end_time) {
+      entry.demand = std::ranges::max(entry.demand, previous.demand, {}, &Demand::get_bit_rate);
+    }
   }
-  return totals;
+  std::map<TunnelIndex, TrackedDemand> demands;
+  for (const auto& [index, entry] : entries) demands.emplace_hint(demands.end(), index, entry);
+  std::erase_if(entries, [](const auto& entry) { return entry.second.demand.get_bit_rate() == 0; });
+  entries_[tenant] = std::move(entries);
+  return demands;
 }
 
-void DemandTracker::finish_division(const NodePool& pool) {
-  previous_entries_ = std::exchange(entries_, {});
-  std::erase_if(reports_,
-                [&](const auto& entry) { return pool.find_worker(entry.first) == nullptr; });
+void DemandTracker::remove_stale_entries() {
+  const NodePool& pool = reservations_.get_pool();
+  std::vector<WorkerId> failed_workers;
+  for (const auto& [worker, tenants] : reported_tenants_) {
+    if (pool.find_worker(worker) == nullptr) failed_workers.push_back(worker);
+  }
+  for (const WorkerId& worker : failed_workers) remove_report(worker);
+  std::erase_if(entries_, [&](const auto& entry) {
+    return !pool.get_shared_commitments().contains(entry.first);
+  });
+}
+
+const WorkerId& DemandTracker::get_running_worker(const TunnelReservation& tunnel) const {
+  return reservations_.get_pool().find_node(tunnel.worker.owner) == nullptr ? tunnel.fallback
+                                                                            : tunnel.worker;
+}
+
+const TunnelReservation* DemandTracker::find_tunnel(TunnelIndex index,
+                                                    const std::string& tenant) const {
+  const TunnelReservation* tunnel = reservations_.find_tunnel(index);
+  return tunnel != nullptr && tunnel->tenant == tenant ? tunnel : nullptr;
 }
 
 }  // namespace ipsecgw

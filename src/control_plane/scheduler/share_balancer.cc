@@ -44,6 +44,12 @@ struct BalancingPass {
     return false;
   }
 
+  // A later report lists such a tunnel, once larger ones have left.
+  [[nodiscard]] bool has_unknown_share(const TunnelReservation& tunnel) const {
+    return tunnel.share == Rate{} && pool.find_worker(tunnel.worker)->has_unlisted_shares() &&
+           pool.get_shared_commitment(tunnel.tenant).get_max_rate() != Rate{};
+  }
+
   // Returns the worker's tunnels with their utilizations, largest first.
   [[nodiscard]] std::vector<std::pair<double, TunnelIndex>> list_tunnels(
       const WorkerId& worker) const {
@@ -51,7 +57,7 @@ struct BalancingPass {
     std::vector<std::pair<double, TunnelIndex>> tunnels;
     for (const TunnelIndex index : reservations.list_assigned_tunnels(worker.owner)) {
       const TunnelReservation& tunnel = *reservations.find_tunnel(index);
-      if (tunnel.worker != worker) continue;
+      if (tunnel.worker != worker || has_unknown_share(tunnel)) continue;
       tunnels.emplace_back((tunnel.rate + tunnel.share).get_utilization(capacity) /
                                pool.get_options().overcommit_ratio,
                            index);

@@ -108,12 +108,10 @@ std::vector<Change> fit_fallbacks_to_shares(const ReservationTable& reservations
   const NodePool& pool = reservations.get_pool();
   if (pool.get_required_shared_rate() == Rate{}) return {};
   std::map<FailureDomainIndex, std::vector<TunnelIndex>> tunnels_by_domain;
-  for (const auto& [tenant, commitment] : pool.get_shared_commitments()) {
-    for (const TunnelIndex index : reservations.get_tenant_tunnels(tenant)) {
-      const TunnelReservation& tunnel = *reservations.find_tunnel(index);
-      if (tunnel.share != Rate{} && pool.find_node(tunnel.fallback.owner) != nullptr)
-        tunnels_by_domain[tunnel.domain].push_back(index);
-    }
+  for (const TunnelIndex index : reservations.get_tunnels_with_shares()) {
+    const TunnelReservation& tunnel = *reservations.find_tunnel(index);
+    if (pool.find_node(tunnel.fallback.owner) != nullptr)
+      tunnels_by_domain[tunnel.domain].push_back(index);
   }
   const std::vector<WorkerId> targets = list_targets(pool);
   std::vector<Change> changes;

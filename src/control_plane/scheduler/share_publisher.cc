@@ -7,16 +7,16 @@ namespace ipsecgw {
 namespace {
 
 // parts maps workers to a Part. Returns their shares of total, in its order.
-std::vector<TwoWayRate> divide_rate(const TwoWayRate& total, const auto& parts,
-                                    bool Demand::*is_limited) {
+std::vector<TwoWayRate> divide_rate(const TwoWayRate& total, const auto& parts) {
+  constexpr double min_tunnel_count = 0.001;  // For a worker that is only a fallback.
   std::vector<TwoWayRate> rates(parts.size());
   std::vector<ShareClaim> claims;
   for (std::size_t dimension = 0; dimension < TwoWayRate::dimension_count; ++dimension) {
     if (total[dimension] <= 0) continue;
     claims.clear();
     for (const auto& [worker, part] : parts) {
-      claims.push_back({part.demand.excess[dimension], part.demand.*is_limited,
-                        static_cast<double>(part.excesses.size())});
+      claims.push_back({part.demand.excess[dimension], part.demand.is_shed,
+                        std::max(static_cast<double>(part.tunnel_count), min_tunnel_count)});
     }
     const std::vector<double> shares = divide_total(total[dimension], claims);
     for (std::size_t index = 0; index < rates.size(); ++index)
@@ -32,22 +32,21 @@ TwoWayRate get_minimum(TwoWayRate left, const TwoWayRate& right) {
   return left;
 }
 
-// A debt takes nothing from the shared commitment.
-void subtract_repayment(TrafficRate& peak, const PeakDebt& debt, const TrafficRate& shared_rate) {
-  peak.bits_per_second -= std::clamp(peak.bits_per_second - shared_rate.bits_per_second, 0.0,
-                                     debt.get_repayment_rate());
-}
-
 }  // namespace
 
 SharePublisher::SharePublisher(ControllerContext& context, ReservationTable& reservations)
     : context_(context), reservations_(reservations), pool_(reservations.get_pool()) {
   assignment_subscription_ = context.state.assignments.add_listener(
       [this](TunnelIndex index, const auto* previous, const auto* current) {
-        if (previous != nullptr && current != nullptr && demands_.has_demand(index) &&
-            to_worker_id(previous->record.worker()) != to_worker_id(current->record.worker())) {
-          start_division([] {});
+        if (previous == nullptr || current == nullptr) return;
+        const WorkerId source = to_worker_id(previous->record.worker());
+        const TunnelReservation* tunnel = reservations_.find_tunnel(index);
+        if (tunnel == nullptr || source == to_worker_id(current->record.worker()) ||
+            demands_.get_reports(tunnel->tenant).empty()) {
+          return;
         }
+        demands_.track_departure(index, source);
+        start_division([] {});
       });
 }
 
@@ -65,13 +64,12 @@ void SharePublisher::start_division(Task on_completion) {
   is_division_requested_ = job_.is_running();
   if (job_.is_running() || (pool_.get_shared_commitments().empty() && recipients_.empty())) return;
   plans_.clear();
-  forwarded_traffic_ = demands_.take_forwarded_traffic();
   collect_inherited_rates();
   auto divide_next = [this, last_tenant = std::string()]() mutable {
     const auto entry = pool_.get_shared_commitments().upper_bound(last_tenant);
     if (entry == pool_.get_shared_commitments().end()) return false;
     last_tenant = entry->first;
-    divide_commitment(entry->first, entry->second);
+    plan_tenant(entry->first, entry->second);
     return true;
   };
   const auto send_next = [this] {
@@ -80,8 +78,8 @@ void SharePublisher::start_division(Task on_completion) {
     return true;
   };
   job_.start_phases({divide_next, send_next}, [this, on_completion = std::move(on_completion)] {
-    demands_.finish_division(pool_);
-    std::erase_if(bursts_, [this](const auto& entry) {
+    demands_.remove_stale_entries();
+    std::erase_if(controllers_, [this](const auto& entry) {
       return !pool_.get_shared_commitments().contains(entry.first);
     });
     on_completion();
@@ -96,111 +94,119 @@ void SharePublisher::collect_inherited_rates() {
     for (const TunnelIndex index : reservations_.list_assigned_tunnels(owner)) {
       const TunnelReservation& tunnel = *reservations_.find_tunnel(index);
       plans_[tunnel.fallback].inherited += tunnel.rate;
+      demands_.track_departure(index, tunnel.worker);
     }
   }
 }
 
-void SharePublisher::divide_commitment(const std::string& tenant,
-                                       const SharedCommitment& commitment) {
-  std::map<WorkerId, Part> parts;
-  struct Departure {
-    WorkerId source;
-    const Part* target;
-    TwoWayRate excess;
-  };
-  std::vector<Departure> departures;
-  for (const TunnelIndex index : reservations_.get_tenant_tunnels(tenant)) {
-    const TunnelReservation& tunnel = *reservations_.find_tunnel(index);
-    const bool has_failed = pool_.find_node(tunnel.worker.owner) == nullptr;
-    const Demand demand = demands_.update_demand(
-        index, tunnel, has_failed || !tunnel.sources.empty(), context_.loop.get_time());
-    Part& part = parts[has_failed ? tunnel.fallback : tunnel.worker];
-    part.tier = std::max(part.tier, tunnel.rate.get_tier());
-    part.demand.excess += demand.excess;
-    part.demand.is_shed |= demand.is_shed;
-    part.demand.is_capped |= demand.is_capped;
-    part.excesses.emplace_back(index, demand.excess);
-    if (demand.is_arriving) part.arriving_indexes.push_back(index);
-    for (const WorkerId& source : tunnel.sources)
-      departures.push_back({source, &part, demand.excess});
-  }
-
-  const WallTime wall_time = context_.loop.get_wall_time();
-  const double peak_bits = commitment.get_peak_bits_per_second(wall_time);
-  TwoWayRate peak_of_excess{{peak_bits}, {peak_bits}};
-  TwoWayRate total_demand;
-  for (const auto& [worker, part] : parts) {
-    const TwoWayRate committed_traffic = demands_.get_committed_traffic(worker, tenant);
-    peak_of_excess += committed_traffic * -1;
-    total_demand += committed_traffic + part.demand.excess;
-  }
-  const proto::TenantTotals totals = update_totals(tenant, commitment, total_demand);
-  const TwoWayRate shared_rate = commitment.get_rate(wall_time, wall_time);
-  subtract_repayment(peak_of_excess.inbound, bursts_[tenant].inbound_debt, shared_rate.inbound);
-  subtract_repayment(peak_of_excess.outbound, bursts_[tenant].outbound_debt, shared_rate.outbound);
-  const auto committed_shares = divide_rate(shared_rate, parts, &Demand::is_shed);
-  const auto peak_shares = divide_rate(peak_of_excess, parts, &Demand::is_capped);
-  for (std::size_t index = 0; auto& [worker, part] : parts) {
-    part.committed = committed_shares[index];
-    part.peak = peak_shares[index++];
-    update_tunnel_shares(part);
-  }
-  // A moving tunnel runs on only one of its workers at a time.
-  std::map<WorkerId, TwoWayRate> departing_peaks;
-  for (const auto& [source, target, excess] : departures) {
-    departing_peaks[source] += scale_by_ratio(*target->peak, excess, target->demand.excess);
-    parts[source].committed += excess;
-  }
-  for (const auto& [source, peak] : departing_peaks) {
-    parts[source].peak = parts[source].peak.value_or(TwoWayRate{}) + peak;
-  }
+void SharePublisher::plan_tenant(const std::string& tenant, const SharedCommitment& commitment) {
+  Parts parts = list_parts(tenant);
+  divide_commitment(tenant, commitment, parts);
+  const std::optional<proto::FairRates> fair_rates = update_fair_rates(tenant, commitment);
   for (auto& [worker, part] : parts) {
     part.tenant = tenant;
-    part.totals = totals;
-    if (peak_bits == 0) part.peak.reset();
+    part.fair_rates = fair_rates;
+    if (commitment.get_max_rate(pool_.get_wall_time()) == Rate{}) part.committed.reset();
     plans_[worker].parts.push_back(std::move(part));
     recipients_.insert(worker.owner);
   }
 }
 
-proto::TenantTotals SharePublisher::update_totals(const std::string& tenant,
-                                                  const SharedCommitment& commitment,
-                                                  const TwoWayRate& demand) {
-  const WallTime wall_time = context_.loop.get_wall_time();
-  const double peak_bits = commitment.get_peak_bits_per_second(wall_time);
-  auto& [inbound, outbound, inbound_debt, outbound_debt] = bursts_[tenant];
-  inbound.record_demand(demand.inbound.bits_per_second, peak_bits, context_.loop.get_time());
-  outbound.record_demand(demand.outbound.bits_per_second, peak_bits, context_.loop.get_time());
-  const TwoWayRate forwarded = forwarded_traffic_[tenant];
-  const auto update_debt = [&](PeakDebt& debt, TrafficRate TwoWayRate::*direction) {
-    debt.record_traffic((forwarded.*direction).bits_per_second * to_seconds(share_interval),
-                        (demand.*direction).bits_per_second, peak_bits, context_.loop.get_time());
-    return debt.get_repayment_rate() > 0;
-  };
-  proto::TenantTotals totals;
-  totals.set_has_inbound_debt(update_debt(inbound_debt, &TwoWayRate::inbound));
-  totals.set_has_outbound_debt(update_debt(outbound_debt, &TwoWayRate::outbound));
-  *totals.mutable_committed() = to_proto(commitment.get_rate(wall_time, wall_time));
-  totals.set_peak_bits_per_second(static_cast<float>(peak_bits));
-  totals.set_is_inbound_burst_exhausted(inbound.is_exhausted());
-  totals.set_is_outbound_burst_exhausted(outbound.is_exhausted());
-  for (const WallTime time : {commitment.extra_start_time, commitment.extra_end_time}) {
-    if (time <= wall_time) continue;
-    proto::TotalsChange& change = *totals.add_changes();
-    change.set_delay_milliseconds((time - wall_time) / 1ms);
-    *change.mutable_committed() = to_proto(commitment.get_rate(time, time));
-    change.set_peak_bits_per_second(static_cast<float>(commitment.get_peak_bits_per_second(time)));
+// A fallback needs the fair rates for a failover without a scheduler. A worker that the tenant's
+// tunnels have left keeps them until it has reported their last traffic.
+SharePublisher::Parts SharePublisher::list_parts(const std::string& tenant) const {
+  Parts parts;
+  for (const auto& [worker, counts] : reservations_.get_tenant_workers(tenant)) {
+    if (pool_.find_worker(worker) == nullptr) continue;
+    parts[worker].tunnel_count = counts.assigned_count;
   }
-  return totals;
+  for (const auto& [worker, report] : demands_.get_reports(tenant)) {
+    if (pool_.find_worker(worker) == nullptr) continue;
+    Part& part = parts[worker];
+    part.reported_tunnel_count = report.tunnels_size() + report.unlisted_tunnel_count();
+    part.demand = Demand::from_proto(report.unlisted_total());
+    part.unlisted_excess = part.demand.excess;
+  }
+  return parts;
+}
+
+void SharePublisher::divide_commitment(const std::string& tenant,
+                                       const SharedCommitment& commitment, Parts& parts) {
+  std::map<WorkerId, TwoWayRate> departing_excesses;
+  for (const auto& [index, tracked] : demands_.update_demands(tenant, context_.loop.get_time())) {
+    const auto& [demand, worker, is_listed] = tracked;
+    const TunnelReservation& tunnel = *reservations_.find_tunnel(index);
+    for (const WorkerId& source : tunnel.sources) departing_excesses[source] += demand.excess;
+    if (!parts.contains(worker)) {
+      reservations_.set_share(index, {});
+      continue;
+    }
+    Part& part = parts[worker];
+    if (worker != tunnel.worker) ++part.tunnel_count;
+    part.demand.add_demand(demand);
+    part.tracked_excesses.emplace_back(index, demand.excess);
+    if (!is_listed) part.arriving_excess += demand.excess;
+  }
+  for (auto& [worker, part] : parts) {
+    // Once a report covers the arriving tunnels, its unlisted total includes them.
+    if (part.reported_tunnel_count < part.tunnel_count) continue;
+    const TwoWayRate duplicate = get_minimum(part.arriving_excess, part.unlisted_excess);
+    part.unlisted_excess += duplicate * -1;
+    part.demand.excess += duplicate * -1;
+  }
+  const WallTime wall_time = context_.loop.get_wall_time();
+  const std::vector<TwoWayRate> shares =
+      divide_rate(commitment.get_rate(wall_time, wall_time), parts);
+  for (std::size_t index = 0; auto& [worker, part] : parts) {
+    part.tier = commitment.tier;
+    part.committed = shares[index++];
+    update_tunnel_shares(worker, part);
+    // A moving tunnel runs on only one of its workers at a time.
+    *part.committed += departing_excesses[worker];
+  }
+}
+
+std::optional<proto::FairRates> SharePublisher::update_fair_rates(
+    const std::string& tenant, const SharedCommitment& commitment) {
+  const WallTime wall_time = context_.loop.get_wall_time();
+  const double peak_rate = commitment.get_peak_bits_per_second(wall_time);
+  if (peak_rate == 0) {
+    controllers_.erase(tenant);
+    return std::nullopt;
+  }
+  PeakTotals inbound;
+  PeakTotals outbound;
+  for (const auto& [worker, report] : demands_.get_reports(tenant)) {
+    inbound.add_report(report.inbound());
+    outbound.add_report(report.outbound());
+  }
+  const auto update_direction = [&](FairRateController& controller, const TrafficRate& shared_rate,
+                                    const PeakTotals& totals) {
+    const PeakLimits limits{peak_rate, shared_rate.bits_per_second,
+                            reservations_.get_tenant_tunnels(tenant).size()};
+    return static_cast<float>(
+        controller.update_fair_rate(limits, totals, context_.loop.get_time()));
+  };
+  const TwoWayRate shared_rate = commitment.get_rate(wall_time, wall_time);
+  FairRateControllers& controllers = controllers_[tenant];
+  proto::FairRates rates;
+  rates.set_inbound_bits_per_second(
+      update_direction(controllers.inbound, shared_rate.inbound, inbound));
+  rates.set_outbound_bits_per_second(
+      update_direction(controllers.outbound, shared_rate.outbound, outbound));
+  return rates;
 }
 
 // The tunnels of a part draw on one bucket, so each gets the same fraction of its demand.
-void SharePublisher::update_tunnel_shares(const Part& part) {
-  const TwoWayRate served = get_minimum(part.committed, part.demand.excess);
-  for (const auto& [index, excess] : part.excesses) {
-    const TwoWayRate share = scale_by_ratio(served, excess, part.demand.excess);
-    reservations_.set_share(index, Rate::create_in_tier(part.tier, share));
+void SharePublisher::update_tunnel_shares(const WorkerId& worker, const Part& part) {
+  const TwoWayRate served = get_minimum(*part.committed, part.demand.excess);
+  const auto get_share = [&](const TwoWayRate& excess) {
+    return Rate::create_in_tier(part.tier, scale_by_ratio(served, excess, part.demand.excess));
+  };
+  for (const auto& [index, excess] : part.tracked_excesses) {
+    reservations_.set_share(index, get_share(excess));
   }
+  plans_[worker].unlisted_shares += get_share(part.unlisted_excess);
 }
 
 // Tunnels' own commitments go first. If the shares exceed the rest of the worker, each is limited
@@ -211,7 +217,8 @@ proto::WorkerShares SharePublisher::make_worker_shares(const WorkerId& worker) {
   const WorkerPlan& plan = plans_[worker];
   const WorkerReservation& reservation = *pool_.find_worker(worker);
   const auto get_share = [](const Part& part, std::optional<double> multiple) {
-    return multiple ? get_minimum(part.committed, part.demand.excess * *multiple) : part.committed;
+    const TwoWayRate committed = part.committed.value_or(TwoWayRate{});
+    return multiple ? get_minimum(committed, part.demand.excess * *multiple) : committed;
   };
   const auto fits_worker = [&](std::optional<double> multiple) {
     Rate total = reservation.get_assigned() + plan.inherited;
@@ -231,13 +238,8 @@ proto::WorkerShares SharePublisher::make_worker_shares(const WorkerId& worker) {
   for (const Part& part : plan.parts) {
     proto::TenantShare& share = *shares.add_tenants();
     share.set_tenant(part.tenant);
-    if (pool_.get_shared_commitment(part.tenant).get_max_rate(pool_.get_wall_time()) != Rate{}) {
-      *share.mutable_committed() = to_proto(get_share(part, multiple));
-    }
-    if (part.peak) *share.mutable_peak() = to_proto(*part.peak);
-    *share.mutable_totals() = part.totals;
-    share.mutable_arriving_tunnel_indexes()->Add(part.arriving_indexes.begin(),
-                                                 part.arriving_indexes.end());
+    if (part.committed) *share.mutable_committed() = to_proto(get_share(part, multiple));
+    if (part.fair_rates) *share.mutable_fair_rates() = *part.fair_rates;
   }
   return shares;
 }
@@ -250,6 +252,7 @@ void SharePublisher::send_shares(const OwnerId& owner) {
   *shares.mutable_owner() = to_proto(owner);
   for (WorkerId worker{owner, 0}; worker.index < node->workers.size(); ++worker.index) {
     *shares.add_workers() = make_worker_shares(worker);
+    reservations_.set_unlisted_shares(worker, plans_[worker].unlisted_shares);
     if (plans_[worker].parts.empty()) demands_.remove_report(worker);
   }
   const proto::NodeDescriptor& descriptor = context_.state.nodes.find_record(owner)->node();

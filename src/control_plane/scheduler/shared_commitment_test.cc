@@ -1,6 +1,5 @@
 // Tenants' shared commitments in a whole scheduler. Nodes have 1 Gbit/s.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "control_plane/scheduler/testing/share_harness.h"
 #include "shared/common/log.h"
@@ -158,7 +157,7 @@ TEST_F(ShareFailoverTest, FailoverKeepsTheShareOfATunnelOnTheFirstFallback) {
 }
 
 // Only a move makes room for t0.
-TEST_F(ShareFailoverTest, KnownIssueFailoverCutsSharesIfNoWorkerHasRoom) {
+TEST_F(ShareFailoverTest, FailoverIsAShiftOfDemandIfNoWorkerHasRoom) {
   ASSERT_TRUE(run_request(make_share_commitment(2 * gbit)));
   for (int number = 0; number < 4; ++number) {
     ASSERT_TRUE(run_request(
@@ -166,8 +165,36 @@ TEST_F(ShareFailoverTest, KnownIssueFailoverCutsSharesIfNoWorkerHasRoom) {
     demands[get_index(number)] = number == 0 ? 700 * mbit : 400 * mbit;
   }
 
-  const Duration duration = measure_failover();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(duration, 0s), "duration");
+  EXPECT_LE(measure_failover(), 1s);
+}
+
+TEST_F(SharedCommitmentTest, TunnelsThatNoReportListsKeepTheirSharesThroughAFailover) {
+  add_nodes(4);
+  ASSERT_EQ(create_tunnels(800, {.rate = {mbit / 10, 10}}), 800);
+  ASSERT_TRUE(run_request(make_share_commitment(2 * gbit)));
+  shuffle_demand(2 * gbit, /*exponent=*/0);
+  run_demand(3s);
+  ASSERT_EQ(run_demand(1s), 0s);
+  control_plane.fail_node(owners[0]);
+  const auto has_failed_over = [&] {
+    return std::ranges::none_of(state.placements.get_entries(), [&](const auto& entry) {
+      return to_owner_id(entry.second.record.worker().owner()) == owners[0];
+    });
+  };
+  ASSERT_TRUE(loop.run_until(has_failed_over, 1s));
+  EXPECT_EQ(run_demand(2s), 0s);
+}
+
+TEST_F(SharedCommitmentTest, WorkerWithManySmallTunnelsIsOffloaded) {
+  add_nodes(4);
+  ASSERT_EQ(create_tunnels(1200, {.rate = {mbit / 10, 10}}), 1200);
+  ASSERT_TRUE(run_request(make_share_commitment(2 * gbit)));
+  for (const auto& [index, entry] : state.placements.get_entries()) {
+    if (to_owner_id(entry.record.worker().owner()) == owners[0]) demands[index] = 0;
+  }
+  for (auto& [index, demand] : demands) demand = 1.6e9 / static_cast<double>(demands.size());
+  EXPECT_LE(run_demand(4s), 2s);
+  EXPECT_LE(move_count, demands.size() / 2);
 }
 
 TEST_F(SharedCommitmentTest, NewSchedulerKeepsTheShares) {
@@ -187,7 +214,7 @@ TEST_F(SharedCommitmentTest, PeakRateLimitsTheTotalWhereverTheDemandIs) {
   ASSERT_TRUE(run_request(make_share_commitment(0, /*peak_bits_per_second=*/400 * mbit)));
   for (const double exponent : {0, 1, 5}) {
     shuffle_demand(800 * mbit, exponent);
-    run_demand(1s);
+    EXPECT_NEAR(measure_mean_rate(60s), 400 * mbit, 8 * mbit) << exponent;
     EXPECT_NEAR(forwarded_rate, 400 * mbit, mbit) << exponent;
   }
   ASSERT_TRUE(run_request(make_share_commitment(0)));
@@ -211,39 +238,49 @@ TEST_F(SharedCommitmentTest, TrafficThatHasLeftAWorkerDoesNotCountWhenATunnelMov
   EXPECT_EQ(run_demand(1s), 0s);
 }
 
-TEST_F(SharedCommitmentTest, KnownIssueCommittedTrafficOfAMovedTunnelIsMissingFromThePeakRate) {
+TEST_F(SharedCommitmentTest, CommittedTrafficOfAMovedTunnelCountsTowardThePeakRate) {
   add_nodes(4);
   is_flooded = false;
   ASSERT_EQ(create_tunnels(1, {.rate = {50 * mbit, 100}}), 1);
-  ASSERT_TRUE(run_request(make_move_tunnel({"acme", "t0"}, "n1")));
   ASSERT_TRUE(run_request(make_share_commitment(0, /*peak_bits_per_second=*/100 * mbit)));
   committed_traffic[get_index(0)] = 50 * mbit;
   demands[get_index(0)] = 200 * mbit;
-  run_demand(3s);
+  run_demand(20s);
   ASSERT_NEAR(forwarded_rate, 50 * mbit, mbit);
-  ASSERT_TRUE(run_request(make_move_tunnel({"acme", "t0"}, "n0")));
-  run_demand(100ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(forwarded_rate, 51 * mbit), "forwarded_rate");
+  constexpr int count = 60;
+  double mean_rate = 0;
+  for (int index = 0; index < count; ++index) {
+    ASSERT_TRUE(run_request(make_move_tunnel({"acme", "t0"}, "")));
+    mean_rate += measure_mean_rate(1s) / count;
+  }
+  EXPECT_NEAR(mean_rate, 50 * mbit, mbit);
 }
 
-TEST_F(SharedCommitmentTest, BurstIsExhaustedOnlyWhileTheDemandExceedsThePeakRate) {
+TEST_F(SharedCommitmentTest, BurstsThatChangeWorkersBelowThePeakRateLoseNothing) {
   add_nodes(4);
   is_flooded = false;
-  ASSERT_EQ(create_tunnels(4), 4);
-  ASSERT_TRUE(run_request(make_share_commitment(100 * mbit, /*peak_bits_per_second=*/400 * mbit)));
-  const auto is_exhausted_after = [&](double rate, Duration duration) {
-    demands[get_index(0)] = rate;
-    run_demand(duration);
-    EXPECT_EQ(totals.is_inbound_burst_exhausted(), totals.is_outbound_burst_exhausted());
-    return totals.is_inbound_burst_exhausted();
+  ASSERT_EQ(create_tunnels(16), 16);
+  ASSERT_TRUE(run_request(make_share_commitment(0, /*peak_bits_per_second=*/100 * mbit)));
+  run_demand(2s);
+  for (int count = 0; count < 100; ++count) {
+    demands = {{get_index(count * 5 % 16), 25 * mbit}};
+    EXPECT_EQ(run_demand(100ms), 0s) << "burst " << count;
+  }
+}
+
+TEST_F(SharedCommitmentTest, WorkerAndFallbackGetTheSameFairRate) {
+  add_nodes(4);
+  is_flooded = false;
+  ASSERT_EQ(create_tunnels(1), 1);
+  ASSERT_TRUE(run_request(make_share_commitment(0, /*peak_bits_per_second=*/100 * mbit)));
+  demands[get_index(0)] = 200 * mbit;
+  run_demand(20s);
+  const proto::AssignmentRecord assignment = get_assignment({"acme", "t0"});
+  const auto get_fair_rate = [&](const proto::WorkerId& worker) {
+    return find_share(to_worker_id(worker)).value().fair_rates().inbound_bits_per_second();
   };
-  EXPECT_FALSE(is_exhausted_after(400 * mbit, 5s));
-  EXPECT_FALSE(is_exhausted_after(440 * mbit, 2s));
-  EXPECT_TRUE(is_exhausted_after(440 * mbit, 2s));
-  EXPECT_TRUE(is_exhausted_after(900 * mbit, 10s));
-  EXPECT_FALSE(is_exhausted_after(390 * mbit, 1s));
-  EXPECT_EQ(totals.peak_bits_per_second(), 400 * mbit);
-  EXPECT_EQ(totals.committed().outbound_bits_per_second(), 100 * mbit);
+  EXPECT_NEAR(get_fair_rate(assignment.worker()), 100 * mbit, mbit);
+  EXPECT_EQ(get_fair_rate(assignment.fallback()), get_fair_rate(assignment.worker()));
 }
 
 class ExtraRateTest : public SharedCommitmentTest {
@@ -285,16 +322,11 @@ TEST_F(ExtraRateTest, PoolGrowsBeforeThePeriodAndShrinksAfterIt) {
   EXPECT_EQ(fleet.get_machine_count(), 4);
 }
 
-TEST_F(ExtraRateTest, TotalExcludesAnExtraRateBeforeItsPeriod) {
+TEST_F(ExtraRateTest, ShareExcludesAnExtraRateBeforeItsPeriod) {
   ASSERT_EQ(create_tunnels(1), 1);
   ASSERT_TRUE(book_extra_rate(gbit, 1h, 1h));
-  run_demand(3s);
-  EXPECT_EQ(totals.committed().inbound_bits_per_second(), 0);
-  ASSERT_EQ(totals.changes_size(), 2);
-  EXPECT_NEAR(static_cast<double>(totals.changes(0).delay_milliseconds()), 3'597'000, 1000);
-  EXPECT_EQ(totals.changes(0).committed().inbound_bits_per_second(), gbit);
-  EXPECT_NEAR(static_cast<double>(totals.changes(1).delay_milliseconds()), 7'197'000, 1000);
-  EXPECT_EQ(totals.changes(1).committed().inbound_bits_per_second(), 0);
+  demands[get_index(0)] = 100 * mbit;
+  EXPECT_EQ(measure_mean_rate(3s), 0);
 }
 
 TEST_F(ExtraRateTest, BookingLimitsLaterAdmissionsToMaxNodes) {

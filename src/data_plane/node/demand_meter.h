@@ -2,6 +2,7 @@
 #pragma once
 
 #include "data_plane/node/tunnel_table.h"
+#include "shared/capacity/demand_histogram.h"
 
 namespace ipsecgw {
 
@@ -21,13 +22,29 @@ class DemandMeter {
   }
 
  private:
+  struct TenantScan {
+    std::array<DemandHistogram, 2> histograms;  // Inbound and outbound.
+    std::uint32_t tunnel_count = 0;
+    proto::TenantDemand report;
+  };
+  // A tunnel that uses a shared commitment.
+  struct TunnelScan {
+    TenantScan* tenant = nullptr;
+    TunnelIndex index = 0;
+    TwoWayRate excess;
+    bool is_shed = false;
+  };
+
   void sample_tunnel(TunnelMeters& meters, Duration elapsed_time);
+  void list_largest_tunnels();
+  [[nodiscard]] proto::WorkerDemand finish_scan(Duration elapsed_time);
 
   TunnelTable& tunnels_;
   TimePoint last_scan_time_;
   TunnelIndex last_scanned_index_ = 0;
-  std::map<std::string, proto::TenantDemand> tenants_;   // Of the present scan.
-  std::map<std::string, TwoWayRate> uncapped_excesses_;  // Likewise.
+  // Both of the present scan.
+  std::map<std::string, TenantScan> tenants_;
+  std::vector<TunnelScan> excess_tunnels_;
   std::optional<proto::WorkerDemand> demand_;
 };
 

@@ -83,7 +83,7 @@ bool RateLimitSender::update_limit(Limit& limit, TunnelMeters& meters,
   double factor = growth_factor;
   if (std::exchange(meters.classes[traffic_class].has_drops, false) || !limit.rate) {
     // The scheduler sizes a share by the demand that the worker sees.
-    factor = meters.tenant->has_share ? growth_factor : limit_factor;
+    factor = meters.tenant->has_shared_commitment ? growth_factor : limit_factor;
     limit.drop_time = current_time;
     limit.rate = get_required_rate(
         meters, traffic_class, (count - previous_count).get_rate(current_time - *previous_time));

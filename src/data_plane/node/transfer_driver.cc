@@ -17,10 +17,6 @@ constexpr Duration claim_relay_delay = 4 * min_claim_interval;
 constexpr Duration backlog_poll_interval = 200us;
 
 // A longer duration is reduced to 71 minutes, so the result stays a lower bound.
-std::uint32_t count_microseconds(Duration duration) {
-  return static_cast<std::uint32_t>(std::clamp<Duration::rep>(duration / 1us, 0, UINT32_MAX));
-}
-
 // A fast tunnel can fill new pages faster than the kernel supplies them, which prolongs its pause.
 // So the target of a planned move takes those page faults before it is steered to.
 void prefault_move_buffers(const proto::AcquireCommand& command) {
@@ -145,8 +141,6 @@ void TransferDriver::request_releases(HostedTunnel& tunnel, TimePoint current_ti
     request.set_tenure(tenure);
     request.set_is_steered(requests.is_steered());
     request.set_successor(tunnel.tenures.get_id());
-    request.set_microseconds_since_acquire(
-        count_microseconds(current_time - requests.get_acquire_time()));
     outbox_.queue_request(*predecessor.address, std::move(request));
     if (!requests.is_steered() || current_time - requests.get_wait_start_time() < relay_delay) {
       continue;
@@ -236,12 +230,6 @@ void TransferDriver::handle_response(const proto::ReleaseResponse& response,
       tunnel->ownership.get_acquired_epoch() != response.epoch() ||
       !tunnel->collector->get_pending_predecessors().contains(response.tenure())) {
     return;
-  }
-  if (response.has_share()) {
-    const TimePoint min_export_time = tunnel->release_requests.get_acquire_time() +
-                                      response.share().microseconds_since_acquire() * 1us;
-    tunnel->meters.import_share(response.share(), std::min(min_export_time, current_time),
-                                current_time);
   }
   tunnel->collector->add_release(response);
   advance_registration(*tunnel, current_time);
@@ -342,7 +330,7 @@ void TransferDriver::handle_commit(TimePoint current_time) {
     }
     request_records(*tunnel, current_time);
     advance_registration(*tunnel, current_time);
-    answer_requests(*tunnel, current_time);
+    answer_requests(*tunnel);
   }
 }
 
@@ -358,19 +346,14 @@ void TransferDriver::handle_request(const proto::ReleaseRequest& request, const 
     tunnels_.get_ownership(index).release(request.epoch());
     return outbox_.queue_response(sender, make_response(index, request.tenure(), request.epoch()));
   }
-  const ReleaseTarget target{request.epoch(), sender,
-                             current_time - request.microseconds_since_acquire() * 1us};
   ReleaseTarget& unanswered = tunnel->unanswered_requests[request.tenure()];
-  if (target.epoch > unanswered.epoch) unanswered = target;
-  if (target.epoch == unanswered.epoch) {
-    unanswered.max_acquire_time = std::min(unanswered.max_acquire_time, target.max_acquire_time);
-  }
+  if (request.epoch() > unanswered.epoch) unanswered = {request.epoch(), sender};
   // The name commits while the tunnel still forwards, so it does not prolong the pause.
   if (tunnel->tenures.get_id() != 0) tunnel->tenures.name_successor(request.successor(), ledger_);
   const bool may_have_packets_in_flight =
       !tunnel->sas.is_empty() && tunnel->ownership.get_phase() == OwnershipPhase::active;
-  if (!may_have_packets_in_flight) return release_tunnel(*tunnel, target.epoch, current_time);
-  tunnel->drain.handle_release_request(target.epoch, request.is_steered());
+  if (!may_have_packets_in_flight) return release_tunnel(*tunnel, request.epoch());
+  tunnel->drain.handle_release_request(request.epoch(), request.is_steered());
   advance_drain(*tunnel, current_time);
 }
 
@@ -400,7 +383,7 @@ void TransferDriver::advance_drain(HostedTunnel& tunnel, TimePoint current_time)
       tunnel.egress.get_candidates(), link_read_time_.value_or(current_time), current_time);
   if (action == DrainAction::release) {
     if (tunnel.drain.has_timed_out()) counters_.drain_timeouts.increment();
-    return release_tunnel(tunnel, target_epoch, current_time);
+    return release_tunnel(tunnel, target_epoch);
   }
   if (action == DrainAction::write_barrier) packets_.write_barrier(tunnel);
   const TimePoint deadline = tunnel.drain.get_deadline();
@@ -408,7 +391,7 @@ void TransferDriver::advance_drain(HostedTunnel& tunnel, TimePoint current_time)
   timers_.add_waiter(deadline > current_time ? deadline : retry_time, tunnel.index);
 }
 
-void TransferDriver::release_tunnel(HostedTunnel& tunnel, Epoch epoch, TimePoint current_time) {
+void TransferDriver::release_tunnel(HostedTunnel& tunnel, Epoch epoch) {
   const bool was_idle = tunnel.ownership.get_phase() == OwnershipPhase::idle;
   tunnel.ownership.release(epoch);
   TunnelTable::end_tenure(tunnel);
@@ -418,10 +401,10 @@ void TransferDriver::release_tunnel(HostedTunnel& tunnel, Epoch epoch, TimePoint
     tunnels_.collect_traffic(tunnel, /*is_departure=*/true);
     reporter_.report_tunnel(tunnel);
   }
-  answer_requests(tunnel, current_time);
+  answer_requests(tunnel);
 }
 
-void TransferDriver::answer_requests(HostedTunnel& tunnel, TimePoint current_time) {
+void TransferDriver::answer_requests(HostedTunnel& tunnel) {
   if (tunnel.unanswered_requests.empty() || tunnel.ownership.get_phase() != OwnershipPhase::idle ||
       !poll_round(tunnel.tenures.get_successor_round(), tunnel.index)) {
     return;
@@ -439,11 +422,6 @@ void TransferDriver::answer_requests(HostedTunnel& tunnel, TimePoint current_tim
     if (record == nullptr || record->sas.empty()) {
       outbox_.queue_response(target.address, std::move(response));
       continue;
-    }
-    if (auto share = tunnel.meters.export_share(current_time)) {
-      share->set_microseconds_since_acquire(
-          count_microseconds(current_time - target.max_acquire_time));
-      *response.mutable_share() = *share;
     }
     response.set_sa_count(static_cast<std::uint32_t>(record->sas.size()));
     for (const auto& [sa_id, sa] : record->sas) {

@@ -64,8 +64,8 @@ class TransferDriver {
   void handle_request(const proto::ReleaseRequest& request, const NodeAddress& sender,
                       TimePoint current_time);
   void advance_drain(HostedTunnel& tunnel, TimePoint current_time);
-  void release_tunnel(HostedTunnel& tunnel, Epoch epoch, TimePoint current_time);
-  void answer_requests(HostedTunnel& tunnel, TimePoint current_time);
+  void release_tunnel(HostedTunnel& tunnel, Epoch epoch);
+  void answer_requests(HostedTunnel& tunnel);
   [[nodiscard]] proto::ReleaseResponse make_response(TunnelIndex index, TenureId tenure,
                                                      Epoch epoch) const;
   void erase_tunnel(HostedTunnel& tunnel);

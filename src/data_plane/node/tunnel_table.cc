@@ -67,6 +67,7 @@ HostedTunnel& TunnelTable::create_tunnel(TunnelIndex index, const proto::TunnelS
 void TunnelTable::erase_tunnel(HostedTunnel& tunnel) {
   const TunnelIndex index = tunnel.index;
   collect_traffic(tunnel, /*is_departure=*/true);
+  tunnel.meters.take_samples();  // Its last traffic counts toward its tenant's peak rate.
   end_tenure(tunnel);
   discard_records(tunnel);
   fences_[index] = tunnel.ownership;
@@ -96,7 +97,7 @@ void TunnelTable::apply_spec(HostedTunnel& tunnel, const proto::TunnelSpec& spec
   tunnel.inside_addresses = list_inside_addresses(spec);
   tunnel.meters.set_rates(get_commitment(spec), static_cast<double>(spec.peak_bits_per_second()),
                           current_time);
-  tunnel.meters.tenant = tenants_.get_tenant(network.tenant());
+  tunnel.meters.set_tenant(tenants_.get_tenant(network.tenant()));
 }
 
 void TunnelTable::apply_sa_set(HostedTunnel& tunnel, const proto::SaSet& sa_set) {

@@ -166,7 +166,7 @@ TEST_F(WorkerOverloadTest, AppliesPeakRateOfLaterSpec) {
   command_.mutable_spec()->set_revision(2);
   command_.mutable_spec()->set_peak_bits_per_second(make_inbound_packet(0).size() * 8 * 2000);
   worker_.handle_acquire(add_lineage(command_), time_);
-  run_traffic(1s - RateMeter::burst_duration, {.inbound = 5, .outbound = 5, .forged = 5});
+  run_traffic(1s - rate_burst_duration, {.inbound = 5, .outbound = 5, .forged = 5});
   EXPECT_NEAR(static_cast<double>(counters_.inbound.packets.get_value()), 2000, 5);
   EXPECT_NEAR(static_cast<double>(counters_.outbound.packets.get_value()), 2000, 5);
 }

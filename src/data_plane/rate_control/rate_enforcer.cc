@@ -28,11 +28,15 @@ void RateEnforcer::set_packet_path(ClassMeters& meters, LinkMemberId ingress,
 bool RateEnforcer::charge_share(TunnelMeters& meters, MeteredPacket inner_packet,
                                 TimePoint arrival_time) {
   const auto [traffic_class, is_expedited, inner_size] = inner_packet;
-  meters.get_excess(traffic_class).offered.add_packet(inner_size);
   ShareMeters& share = meters.tenant->get_share(traffic_class);
-  share.peak.charge_packet(arrival_time, inner_size);
-  share.has_demand = true;
-  if (!share.committed.has_credit(arrival_time, is_expedited)) return false;
+  ExcessMeters& excess = meters.get_excess(traffic_class);
+  excess.count.offered.add_packet(inner_size);
+  excess.update_fair_bucket(share).charge_tokens(arrival_time, inner_size);
+  share.forwarded_excess_byte_count += inner_size;
+  if (!meters.tenant->has_shared_commitment ||
+      !share.committed.has_credit(arrival_time, is_expedited)) {
+    return false;
+  }
   share.committed.charge_packet(arrival_time, inner_size);
   return true;
 }
@@ -56,18 +60,16 @@ Expected<void, DropReason> RateEnforcer::admit_under_overload(TunnelMeters& mete
     return drop_packet(DropReason::above_peak_rate);
   }
   TenantMeters& tenant = *meters.tenant;
-  if (direction.committed.has_credit(arrival_time_, is_expedited) ||
-      class_meters.is_path_uncongested ||
-      (tenant.has_share &&
+  if (direction.is_committed(arrival_time_, is_expedited) || class_meters.is_path_uncongested ||
+      (tenant.has_shared_commitment &&
        tenant.get_share(traffic_class).committed.has_credit(arrival_time_, is_expedited)) ||
       fair_share_.has_credit(tenant.usage, arrival_time_)) {
     return {};
   }
   if (tenant.has_share) {
-    ExcessCount& excess = meters.get_excess(traffic_class);
+    ExcessCount& excess = meters.get_excess(traffic_class).count;
     excess.offered.add_packet(size);
     excess.is_shed = true;
-    tenant.get_share(traffic_class).has_demand = true;
   }
   direction.offered.add_packet(size);
   class_meters.shed.add_packet(size);

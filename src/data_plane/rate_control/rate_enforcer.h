@@ -2,6 +2,8 @@
 #pragma once
 
 #include <map>
+#include <utility>
+#include <vector>
 
 #include "data_plane/packet_io/link/link_member_id.h"
 #include "data_plane/rate_control/tunnel_meters.h"
@@ -43,20 +45,19 @@ class RateEnforcer {
     packet.is_expedited |= packet.traffic_class != proto::TRAFFIC_CLASS_OUTBOUND;
     return check_peak_rates(meters, packet);
   }
-  // Admitted ESP must pass this check again as plaintext. The tenant's peak rate spares what is
-  // within the tunnel's own commitment.
+  // Admitted ESP must pass this check again as plaintext.
   [[nodiscard]] Expected<void, DropReason> check_peak_rates(TunnelMeters& meters,
                                                             MeteredPacket packet) const {
     const auto [traffic_class, is_expedited, size] = packet;
     const DirectionMeters& direction = meters.get_direction(traffic_class);
+    if (direction.is_committed(arrival_time_, is_expedited)) return {};
     if (direction.peak.has_credit(arrival_time_, is_expedited)) {
-      if (direction.committed.has_credit(arrival_time_, is_expedited) ||
-          !meters.tenant->has_share ||
-          meters.tenant->get_share(traffic_class).peak.has_credit(arrival_time_, is_expedited)) {
-        return {};
-      }
-      meters.get_excess(traffic_class).capped.add_packet(size);
-      meters.tenant->get_share(traffic_class).has_demand = true;
+      if (!meters.tenant->has_share) return {};
+      ExcessMeters& excess = meters.get_excess(traffic_class);
+      const TokenBucket& bucket =
+          excess.update_fair_bucket(meters.tenant->get_share(traffic_class));
+      if (bucket.has_credit(arrival_time_, is_expedited)) return {};
+      excess.count.capped_byte_count += size;
     }
     return make_unexpected(DropReason::above_peak_rate);
   }
@@ -67,13 +68,13 @@ class RateEnforcer {
   void charge_packet(TunnelMeters& meters, MeteredPacket inner_packet, TimePoint arrival_time) {
     const auto [traffic_class, is_expedited, size] = inner_packet;
     DirectionMeters& direction = meters.get_direction(traffic_class);
-    direction.offered.add_packet(size);
-    direction.peak.charge_packet(arrival_time, size);
     const double work = meters.cost.get_cost(size);
     forwarded_work_ += work;
-    if (direction.committed.has_credit(arrival_time, is_expedited)) {
-      return direction.committed.charge_packet(arrival_time, size);
+    if (direction.is_committed(arrival_time, is_expedited)) {
+      return direction.charge_committed_packet(arrival_time, size);
     }
+    direction.offered.add_packet(size);
+    direction.peak.charge_tokens(arrival_time, size);
     if (meters.tenant->has_share && charge_share(meters, inner_packet, arrival_time)) return;
     if (!is_overloaded() || !meters.classes[traffic_class].is_path_uncongested) {
       fair_share_.charge_work(meters.tenant->usage, work, arrival_time);

@@ -39,17 +39,16 @@ class RateEnforcerTest : public testing::Test {
   }
 
   void set_share(const std::string& tenant_name, double committed_packet_rate,
-                 std::optional<double> peak_packet_rate = {}) {
-    const auto make_rate = [](double packet_rate) {
-      return to_proto(TwoWayRate{.inbound = {packet_rate * bits_per_packet, packet_rate}});
-    };
+                 std::optional<double> fair_packet_rate = {}) {
     proto::WorkerShares shares;
     proto::TenantShare& share = *shares.add_tenants();
     share.set_tenant(tenant_name);
-    *share.mutable_committed() = make_rate(committed_packet_rate);
-    if (peak_packet_rate) *share.mutable_peak() = make_rate(*peak_packet_rate);
-    if (has_arrival_) share.add_arriving_tunnel_indexes(1);
-    if (totals_) *share.mutable_totals() = *totals_;
+    *share.mutable_committed() = to_proto(
+        TwoWayRate{.inbound = {committed_packet_rate * bits_per_packet, committed_packet_rate}});
+    if (fair_packet_rate) {
+      share.mutable_fair_rates()->set_inbound_bits_per_second(
+          static_cast<float>(*fair_packet_rate * bits_per_packet));
+    }
     tenants_.set_shares(shares, time_);
   }
 
@@ -95,9 +94,6 @@ class RateEnforcerTest : public testing::Test {
   }
 
   RateEnforcer enforcer_;
-  // Both for set_share().
-  std::optional<proto::TenantTotals> totals_;
-  bool has_arrival_ = false;
   Duration forwarding_cost_ = 10us;
   Duration max_queue_delay_{};
   TimePoint time_{1h};
@@ -211,7 +207,7 @@ TEST_F(RateEnforcerTest, PolicesPeakRateInEachDirection) {
   const Source& inbound = add_source({tunnel, 5000});
   const Source& outbound = add_source({tunnel, 900, proto::TRAFFIC_CLASS_OUTBOUND});
   run_for(4s);
-  EXPECT_NEAR(inbound.forwarded_count, 1000 * to_seconds(4s + RateMeter::burst_duration), 3);
+  EXPECT_NEAR(inbound.forwarded_count, 1000 * to_seconds(4s + rate_burst_duration), 3);
   EXPECT_EQ(outbound.dropped_count, 0);
 }
 
@@ -332,28 +328,88 @@ TEST_F(RateEnforcerTest, TunnelsKeepTheirTenantsShareDuringFlood) {
   set_share("a", 0);
   run_for(2s);
   EXPECT_GT(first.dropped_count + second.dropped_count, 40'000);
-  EXPECT_TRUE(first.meters.inbound_excess.is_shed);
+  EXPECT_TRUE(first.meters.inbound_excess.count.is_shed);
 }
 
-TEST_F(RateEnforcerTest, TenantsPeakRateLimitsOnlyTheExcessOfItsTunnels) {
-  set_share("a", 0, /*peak_packet_rate=*/10'000);
+TEST_F(RateEnforcerTest, FairRateLimitsOnlyTheExcessOfEachBusyTunnel) {
+  set_share("a", 0, /*fair_packet_rate=*/5000);
   const Source& first = add_source({add_tunnel("a", 1000), 20'000});
-  const Source& second = add_source({add_tunnel("a", 1000), 20'000});
-  const Source& committed = add_source({add_tunnel("a", 1000), 1000});
+  const Source& second = add_source({add_tunnel("a", 2000), 40'000});
+  const Source& quiet = add_source({add_tunnel("a", 1000), 5900});
   run_for(4s);
-  EXPECT_NEAR(first.forwarded_count + second.forwarded_count, 4.25 * 12'000, 250);
-  EXPECT_EQ(committed.dropped_count, 0);
-  EXPECT_EQ(first.meters.inbound_excess.capped.packet_count, first.dropped_count);
+  // Each spends the burst of its commitment in 13 ms, during which the other bucket stays full.
+  EXPECT_NEAR(first.forwarded_count, 4.25 * 6000 - 66, 3);
+  EXPECT_NEAR(second.forwarded_count, 4.25 * 7000 - 66, 3);
+  EXPECT_EQ(quiet.dropped_count, 0);
+  EXPECT_EQ(first.meters.inbound_excess.count.capped_byte_count, first.dropped_count * packet_size);
 }
 
-TEST_F(RateEnforcerTest, RenewedShareKeepsTheOverdraftOfExpeditedPackets) {
+TEST_F(RateEnforcerTest, FairRateOfZeroSparesCommitments) {
+  set_share("a", 0, /*fair_packet_rate=*/0);
+  const Source& committed = add_source({add_tunnel("a", 1000), 1000});
+  const Source& flood = add_source({add_tunnel("a", 1000), 5000});
+  run_for(4s);
+  EXPECT_EQ(committed.dropped_count, 0);
+  EXPECT_NEAR(flood.forwarded_count, 4250, 5);
+}
+
+TEST_F(RateEnforcerTest, RisingOrRemovedFairRateRepaysTheDebtOfALowOne) {
+  const Source& source = add_source({add_tunnel("a", 0.01), 100});
+  for (const bool is_removed : {false, true}) {
+    set_share("a", 0, /*fair_packet_rate=*/0);
+    run_for(1s);
+    is_removed ? remove_shares() : set_share("a", 0, /*fair_packet_rate=*/1000);
+    run_for(2ms);
+    const double dropped_count = source.dropped_count;
+    run_for(1s);
+    EXPECT_GT(dropped_count, 90);
+    EXPECT_EQ(source.dropped_count, dropped_count);
+  }
+}
+
+TEST_F(RateEnforcerTest, RenewedFairRateKeepsTheOverdraftOfExpeditedPackets) {
   const Source& marked_flood =
       add_source({.meters = add_tunnel("a", 1), .packets_per_second = 5000, .is_expedited = true});
   for (int count = 0; count < 20; ++count) {
-    set_share("a", 0, /*peak_packet_rate=*/1000);
+    set_share("a", 0, /*fair_packet_rate=*/1000);
     run_for(200ms);
   }
   EXPECT_NEAR(marked_flood.forwarded_count, 4500, 20);
+}
+
+TEST(TokenBucketTest, RenewedShareKeepsTheOverdraftOfExpeditedPackets) {
+  TokenBucket bucket;
+  int passed_count = 0;
+  for (Duration elapsed{}; elapsed < 4s; elapsed += 200us) {
+    const TimePoint time(1h + elapsed);
+    if (elapsed % 200ms == 0s) bucket.set_share(1000, time);
+    if (!bucket.has_credit(time, /*is_expedited=*/true)) continue;
+    bucket.charge_tokens(time, 1);
+    ++passed_count;
+  }
+  EXPECT_NEAR(passed_count, 4500, 2);
+}
+
+TEST(TokenBucketTest, OverdraftOfAHigherShareEndsWithinOneBurst) {
+  const TimePoint time(1h);
+  TokenBucket bucket;
+  bucket.set_share(1000, time);
+  bucket.charge_tokens(time, 500);
+  bucket.set_share(10, time);
+  EXPECT_FALSE(bucket.has_credit(time + 240ms));
+  EXPECT_TRUE(bucket.has_credit(time + 260ms));
+}
+
+TEST(TokenBucketTest, RisingShareBringsItsBurst) {
+  const TimePoint time(1h);
+  TokenBucket bucket;
+  bucket.set_share(4, time);
+  bucket.charge_tokens(time, 1);
+  bucket.set_share(1000, time);
+  bucket.charge_tokens(time, 248);
+  EXPECT_TRUE(bucket.has_credit(time));
+  bucket.charge_tokens(time, 2);
+  EXPECT_FALSE(bucket.has_credit(time));
 }
 
 TEST_F(RateEnforcerTest, RaisedRateRepaysTheDebtOfTheOldOneAtOnce) {
@@ -383,203 +439,25 @@ TEST_F(RateEnforcerTest, AlternatingPeakRatesPassNoMoreThanTheHigherOne) {
   EXPECT_LE(marked.forwarded_count, 2500);
 }
 
-TEST_F(RateEnforcerTest, LowShareDoesNotCancelAnOverdraft) {
-  const Source& marked_flood =
-      add_source({.meters = add_tunnel("a", 1), .packets_per_second = 5000, .is_expedited = true});
-  for (int count = 0; count < 20; ++count) {
-    set_share("a", 0, /*peak_packet_rate=*/count % 2 == 0 ? 1000 : 10);
-    run_for(200ms);
-  }
-  EXPECT_LE(marked_flood.forwarded_count, 2020 + 500 + 20);
-}
-
-TEST_F(RateEnforcerTest, OverdraftOfAHigherPeakRateExpires) {
-  TunnelMeters& tunnel = add_tunnel("a", 0.01);
-  Source& source = add_source({.meters = tunnel, .packets_per_second = 1500, .is_expedited = true});
-  set_share("a", 0, /*peak_packet_rate=*/1000);
-  run_for(2s);
-  source.packets_per_second = 5;
-  source.is_expedited = false;
-  const auto count_drops = [&](Duration duration) {
-    const double initial_count = source.dropped_count;
-    for (Duration time{}; time < duration; time += 200ms) {
-      set_share("a", 0, /*peak_packet_rate=*/10);
-      run_for(200ms);
-    }
-    return source.dropped_count - initial_count;
-  };
-
-  EXPECT_LE(count_drops(2400ms), 12);
-  EXPECT_EQ(count_drops(1s), 0);
-}
-
-TEST_F(RateEnforcerTest, OverdraftOfAnIdleWorkerExpiresOnlyAfterTrafficResumes) {
-  Source& source = add_source({.meters = add_tunnel("a", 0.01), .is_expedited = true});
-  const auto count_forwarded_packets = [&](double packet_rate, double share, Duration duration) {
-    const double initial_count = source.forwarded_count;
-    source.packets_per_second = packet_rate;
-    for (Duration time{}; time < duration; time += 200ms) {
-      set_share("a", 0, /*peak_packet_rate=*/share);
-      run_for(200ms);
-    }
-    return source.forwarded_count - initial_count;
-  };
-  count_forwarded_packets(5000, 1000, 400ms);
-  count_forwarded_packets(0, 10, 2400ms);
-
-  // The share yields 400 packets, and the overdraft of 250 allows no second one.
-  EXPECT_LE(count_forwarded_packets(5000, 1000, 400ms), 450);
-
-  count_forwarded_packets(0, 10, 2400ms);
-  count_forwarded_packets(5, 10, 1s);
-  EXPECT_GE(count_forwarded_packets(5, 10, 1s), 5);
-}
-
-TEST_F(RateEnforcerTest, LoweredPeakRateDropsNothingAfterAQuarterSecond) {
+TEST_F(RateEnforcerTest, LoweredFairRateDropsNothingAfterAQuarterSecond) {
   const Source& source = add_source({add_tunnel("a", 0.01), 5});
   Source& marked_source =
       add_source({.meters = source.meters, .packets_per_second = 1500, .is_expedited = true});
-  totals_.emplace().set_peak_bits_per_second(1000 * bits_per_packet);
-  set_share("a", 0, /*peak_packet_rate=*/1000);
+  set_share("a", 0, /*fair_packet_rate=*/1000);
   run_for(2s);
   marked_source.packets_per_second = 1;
-  totals_->set_peak_bits_per_second(10 * bits_per_packet);
-  set_share("a", 0, /*peak_packet_rate=*/10);
+  set_share("a", 0, /*fair_packet_rate=*/10);
   run_for(400ms);
   const double dropped_count = source.dropped_count;
-  set_share("a", 0, /*peak_packet_rate=*/10);
+  set_share("a", 0, /*fair_packet_rate=*/10);
   run_for(1s);
   EXPECT_EQ(source.dropped_count, dropped_count);
 }
 
-TEST_F(RateEnforcerTest, OverdraftOfASharedCommitmentFallsOnlyWithItsTotal) {
-  const Source& source = add_source(
-      {.meters = add_tunnel("a", 0.01), .packets_per_second = 1500, .is_expedited = true});
-  const auto set_rates = [&](double total_packet_rate, double share_packet_rate) {
-    *totals_.emplace().mutable_committed() =
-        to_proto(TwoWayRate{.inbound = {total_packet_rate * bits_per_packet, total_packet_rate}});
-    set_share("a", share_packet_rate);
-  };
-  const RateMeter& meter = source.meters.tenant->inbound.committed;
-  set_rates(1000, 1000);
-  run_for(2s);
-  set_rates(1000, 10);
-  EXPECT_FALSE(meter.has_credit(time_ + 20s));
-  set_rates(10, 10);
-  EXPECT_FALSE(meter.has_credit(time_ + 240ms));
-  EXPECT_TRUE(meter.has_credit(time_ + 260ms));
-}
-
-TEST_F(RateEnforcerTest, RisingShareBringsNoBurstThatTheTenantHasExhausted) {
-  has_arrival_ = true;
-  const Source& flood = add_source({add_tunnel("a", 1), 5000});
-  for (int count = 0; count < 20; ++count) {
-    totals_.emplace().set_is_inbound_burst_exhausted(count > 0);
-    set_share("a", 0, /*peak_packet_rate=*/count % 2 == 0 ? 1000 : 10);
-    run_for(200ms);
-  }
-  EXPECT_NEAR(flood.forwarded_count, 2020 + 250, 20);
-}
-
-TEST_F(RateEnforcerTest, FirstShareBringsNoBurstThatTheTenantHasExhausted) {
-  has_arrival_ = true;
-  const Source& flood = add_source({add_tunnel("a", 1), 5000});
-  totals_.emplace().set_is_inbound_burst_exhausted(true);
-  set_share("a", 0, /*peak_packet_rate=*/1000);
-  run_for(200ms);
-  EXPECT_NEAR(flood.forwarded_count, 200, 5);
-}
-
-TEST_F(RateEnforcerTest, ShareThatFollowsAShiftAlwaysBringsItsBurst) {
-  const Source& flood = add_source({add_tunnel("a", 1), 5000});
-  totals_.emplace().set_is_inbound_burst_exhausted(true);
-  for (const double packet_rate : {1, 1000}) {
-    set_share("a", 0, packet_rate);
-    run_for(250ms);
-  }
-  EXPECT_NEAR(flood.forwarded_count, 500, 5);
-}
-
-TEST_F(RateEnforcerTest, WorkerWithoutAShareGainsNoCredit) {
-  has_arrival_ = true;
-  Source& flood = add_source({add_tunnel("a", 1)});
-  totals_.emplace().set_is_inbound_burst_exhausted(true);
-  set_share("a", 0, /*peak_packet_rate=*/1000);
-  remove_shares();
-  run_for(300ms);
-  flood.packets_per_second = 5000;
-  set_share("a", 0, /*peak_packet_rate=*/1000);
-  run_for(200ms);
-  EXPECT_NEAR(flood.forwarded_count, 200, 5);
-}
-
-TEST_F(RateEnforcerTest, ShiftOfDemandBringsNoBurstWhileTheTenantHasADebt) {
-  const Source& flood = add_source({add_tunnel("a", 1), 5000});
-  for (int count = 0; count < 20; ++count) {
-    totals_.emplace().set_is_inbound_burst_exhausted(count > 0);
-    totals_->set_has_inbound_debt(count > 0);
-    set_share("a", 0, /*peak_packet_rate=*/count % 2 == 0 ? 1000 : 10);
-    run_for(200ms);
-  }
-  EXPECT_LE(flood.forwarded_count, 2020 + 250 + 20);
-}
-
-TEST_F(RateEnforcerTest, ExpeditedPacketsBringTheirOverdraftToANewWorker) {
-  has_arrival_ = true;
-  Source& previous_flood = add_source(
-      {.meters = add_tunnel("source", 1), .packets_per_second = 5000, .is_expedited = true});
-  set_share("source", 0, /*peak_packet_rate=*/1000);
-  run_for(1s);
-  previous_flood.packets_per_second = 0;
-  previous_flood.meters.reported_excess = {{5000 * bits_per_packet}};
-  previous_flood.meters.tenant->peak_share.set_total_excess(previous_flood.meters.reported_excess);
-  const proto::ReleasedShare share = previous_flood.meters.export_share(time_).value();
-
-  const Source& flood =
-      add_source({.meters = add_tunnel("a", 1), .packets_per_second = 5000, .is_expedited = true});
-  flood.meters.index = 1;
-  totals_.emplace().set_is_inbound_burst_exhausted(true);
-  set_share("a", 0, /*peak_packet_rate=*/1000);
-  flood.meters.import_share(share, time_, time_);
-  run_for(200ms);
-  EXPECT_NEAR(flood.forwarded_count, 200, 5);
-}
-
-TEST_F(RateEnforcerTest, FullBucketOfAMovedTunnelCoversALongBacklog) {
-  TunnelMeters& source = add_tunnel("a", 1, /*peak_packet_rate=*/1000);
-  source.outbound.peak.charge_packet(time_, packet_size);
-  TunnelMeters& target = add_tunnel("a", 1, /*peak_packet_rate=*/1000);
-  target.import_share(source.export_share(time_).value(), time_, time_);
-  for (TimePoint arrival_time = time_ - 400ms; arrival_time < time_; arrival_time += 1ms) {
-    target.inbound.peak.charge_packet(arrival_time, packet_size);
-  }
-  EXPECT_TRUE(target.inbound.peak.has_credit(time_));
-}
-
-TEST_F(RateEnforcerTest, MovedBucketRefillsWhileItsReleaseWaits) {
-  TunnelMeters& source = add_tunnel("a", 1, /*peak_packet_rate=*/1000);
-  source.inbound.peak.charge_packet(time_, 250 * packet_size);
-  TunnelMeters& target = add_tunnel("a", 1, /*peak_packet_rate=*/1000);
-  target.import_share(source.export_share(time_).value(), time_, time_ + 150ms);
-  EXPECT_FALSE(target.inbound.peak.has_credit(time_ - 1ms));
-  EXPECT_TRUE(target.inbound.peak.has_credit(time_ + 1ms));
-}
-
-TEST_F(RateEnforcerTest, QuietTunnelBringsItsCreditAlthoughItsTenantExceedsThePeakRate) {
-  has_arrival_ = true;
-  TunnelMeters& source = add_tunnel("source", 1);
-  set_share("source", 0, /*peak_packet_rate=*/1000);
-  source.reported_excess = {{900 * bits_per_packet}};
-  source.tenant->peak_share.set_total_excess(source.reported_excess);
-  const proto::ReleasedShare share = source.export_share(time_).value();
-
-  const Source& burst = add_source({add_tunnel("a", 1), 5000});
-  burst.meters.index = 1;
-  totals_.emplace().set_is_inbound_burst_exhausted(true);
-  set_share("a", 0, /*peak_packet_rate=*/1000);
-  burst.meters.import_share(share, time_, time_);
-  run_for(40ms);
-  EXPECT_EQ(burst.dropped_count, 0);
+TEST_F(RateEnforcerTest, PeakRateBelowTheCommitmentApplies) {
+  const Source& source = add_source({add_tunnel("a", 2000, /*peak_packet_rate=*/1000), 5000});
+  run_for(4s);
+  EXPECT_NEAR(source.forwarded_count, 4250, 3);
 }
 
 TEST_F(RateEnforcerTest, EachDirectionHasItsOwnCommitment) {

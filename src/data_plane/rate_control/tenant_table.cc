@@ -1,88 +1,35 @@
 #include "data_plane/rate_control/tenant_table.h"
 
+#include <optional>
+#include <set>
+#include <utility>
+
 namespace ipsecgw {
 namespace {
 
-constexpr Duration overdraft_lifetime = 2s;
-// By then the worker has reported its demand, and a division has used that.
-constexpr int max_demand_interval_count = 4;
-
-// A falling share keeps its overdraft in bytes, to repay it when the share rises again. If demand
-// does not raise the share, repayment could take minutes, so the bucket restarts empty.
-void expire_overdraft(RateMeter& meter, OverdraftTimer& timer, bool has_demand,
-                      TimePoint current_time) {
-  // An expedited flood alone holds a meter at one depth, plus a packet.
-  if (!meter.has_credit(current_time + RateMeter::burst_duration, /*is_expedited=*/true)) {
-    if (has_demand) ++timer.demand_interval_count;
-    if (current_time < timer.credit_time + overdraft_lifetime ||
-        timer.demand_interval_count < max_demand_interval_count) {
-      return;
-    }
-    std::array fill_times = meter.get_fill_times(current_time);
-    for (Duration& time : fill_times) time = std::min(time, RateMeter::burst_duration);
-    meter.set_fill_times(fill_times, current_time);
+void set_share_meters(ShareMeters& meters, const TrafficRate& committed_rate,
+                      std::optional<float> fair_bits_per_second, TimePoint current_time) {
+  meters.committed.set_share(committed_rate, current_time);
+  const float fair_rate = fair_bits_per_second ? std::max(1.F, *fair_bits_per_second) / 8 : 0;
+  if (std::exchange(meters.fair_bytes_per_second, fair_rate) != fair_rate) {
+    meters.fair_rate_change_time = current_time;
   }
-  timer = {.credit_time = current_time};
 }
 
-void expire_overdrafts(ShareMeters& meters, TimePoint current_time) {
-  const bool has_demand = std::exchange(meters.has_demand, false);
-  expire_overdraft(meters.committed, meters.committed_timer, has_demand, current_time);
-  expire_overdraft(meters.peak, meters.peak_timer, has_demand, current_time);
-}
-
-// RateMeter takes zero as unlimited.
-void set_share(ShareMeters& meters, const proto::TenantShare& share,
-               const std::optional<proto::TenantTotals>& previous_totals,
-               TrafficRate TwoWayRate::*direction, TimePoint current_time) {
-  if (previous_totals && share.has_totals()) {
-    meters.committed.scale_overdraft(to_two_way_rate(previous_totals->committed()).*direction,
-                                     to_two_way_rate(share.totals().committed()).*direction,
-                                     current_time);
-    meters.peak.scale_overdraft({previous_totals->peak_bits_per_second()},
-                                {share.totals().peak_bits_per_second()}, current_time);
-  }
-  expire_overdrafts(meters, current_time);
-  const TrafficRate committed = to_two_way_rate(share.committed()).*direction;
-  meters.committed.change_rate(
-      {std::max(1.0, committed.bits_per_second), std::max(1.0, committed.packets_per_second)},
-      current_time);
-}
-
-void apply_due_changes(proto::TenantTotals& totals, PeakShare& peak_share, Duration share_age) {
-  auto& changes = *totals.mutable_changes();
-  while (!changes.empty() &&
-         std::cmp_less_equal(changes[0].delay_milliseconds(), share_age / 1ms)) {
-    if (totals.peak_bits_per_second() > 0) {
-      peak_share.scale_rate(changes[0].peak_bits_per_second() / totals.peak_bits_per_second());
-    }
-    totals.set_peak_bits_per_second(changes[0].peak_bits_per_second());
-    *totals.mutable_committed() = changes[0].committed();
-    changes.erase(changes.begin());
-  }
+void apply_tenant_share(TenantMeters& tenant, const proto::TenantShare& share,
+                        TimePoint current_time) {
+  tenant.has_shared_commitment = share.has_committed();
+  const TwoWayRate committed_rate = to_two_way_rate(share.committed());
+  const auto get_fair_rate = [&](float bits_per_second) {
+    return share.has_fair_rates() ? std::optional(bits_per_second) : std::nullopt;
+  };
+  set_share_meters(tenant.inbound, committed_rate.inbound,
+                   get_fair_rate(share.fair_rates().inbound_bits_per_second()), current_time);
+  set_share_meters(tenant.outbound, committed_rate.outbound,
+                   get_fair_rate(share.fair_rates().outbound_bits_per_second()), current_time);
 }
 
 }  // namespace
-
-void TenantMeters::update_peak_meters(TimePoint current_time) {
-  const std::optional<TwoWayRate> rate = peak_share.get_rate();
-  const auto update_meter = [&](RateMeter& meter, TrafficRate TwoWayRate::*direction,
-                                bool is_burst_exhausted, bool has_debt) {
-    const double bits_per_second = rate ? std::max(1.0, ((*rate).*direction).bits_per_second) : 0;
-    // After a shift of demand, the burst makes up for the delay of the share, unless the tenant has
-    // had its rate anyway. A move has no such delay.
-    if (rate && (has_debt || (is_burst_exhausted && peak_share.has_arrival()))) {
-      meter.change_bit_rate_without_burst(bits_per_second, current_time);
-    } else {
-      meter.change_rate({bits_per_second}, current_time);
-    }
-  };
-  update_meter(inbound.peak, &TwoWayRate::inbound, totals && totals->is_inbound_burst_exhausted(),
-               totals && totals->has_inbound_debt());
-  update_meter(outbound.peak, &TwoWayRate::outbound,
-               totals && totals->is_outbound_burst_exhausted(),
-               totals && totals->has_outbound_debt());
-}
 
 std::shared_ptr<TenantMeters> TenantTable::get_tenant(const std::string& name) {
   const auto [position, is_new] = tenants_.try_emplace(name);
@@ -98,40 +45,17 @@ std::shared_ptr<TenantMeters> TenantTable::get_tenant(const std::string& name) {
 
 void TenantTable::set_shares(const proto::WorkerShares& shares, TimePoint current_time) {
   const auto previous_tenants = std::exchange(tenants_with_shares_, {});
-  for (const auto& tenant : previous_tenants) tenant->has_share = false;
+  std::set<const TenantMeters*> renewed_tenants;
   for (const proto::TenantShare& share : shares.tenants()) {
     TenantMeters& tenant = *tenants_with_shares_.emplace_back(get_tenant(share.tenant()));
-    tenant.has_share = true;
-    tenant.has_shared_commitment = share.has_committed();
-    set_share(tenant.inbound, share, tenant.totals, &TwoWayRate::inbound, current_time);
-    set_share(tenant.outbound, share, tenant.totals, &TwoWayRate::outbound, current_time);
-    tenant.totals = share.has_totals() ? std::optional(share.totals()) : std::nullopt;
-    tenant.peak_share.apply_share(share, current_time);
-    tenant.update_peak_meters(current_time);
+    renewed_tenants.insert(&tenant);
+    if (!std::exchange(tenant.has_share, true)) ++tenant.share_generation;
+    apply_tenant_share(tenant, share, current_time);
   }
   for (const auto& tenant : previous_tenants) {
-    if (tenant->has_share) continue;
-    ++tenant->share_generation;
-    tenant->peak_share.apply_share({}, current_time);
-    // At their last rate, the unused buckets would fill until a share returns.
-    for (ShareMeters* meters : {&tenant->inbound, &tenant->outbound}) {
-      meters->peak.change_rate({.bits_per_second = 1}, current_time);
-    }
-  }
-  share_time_ = current_time;
-}
-
-void TenantTable::expire_peak_rates(TimePoint current_time) {
-  if (current_time < share_time_ + peak_lifetime) return;
-  for (const auto& tenant : tenants_with_shares_) {
-    if (!tenant->has_shared_commitment) continue;
-    if (tenant->totals) {
-      apply_due_changes(*tenant->totals, tenant->peak_share, current_time - share_time_);
-      tenant->peak_share.set_min_rate(to_two_way_rate(tenant->totals->committed()));
-    } else {
-      tenant->peak_share.apply_share({}, current_time);
-    }
-    tenant->update_peak_meters(current_time);
+    if (renewed_tenants.contains(tenant.get())) continue;
+    tenant->has_share = tenant->has_shared_commitment = false;
+    tenant->inbound = tenant->outbound = {};
   }
 }
 

@@ -46,7 +46,7 @@ IPSECGW_STEERING_INLINE int is_worker_live(const SteeringContext* context, __u32
 namespace ipsecgw {
 
 static_assert(steering_spi_slot_bits == spi_slot_bits);
-static_assert(std::chrono::nanoseconds(steering_burst_nanoseconds) == RateMeter::burst_duration);
+static_assert(std::chrono::nanoseconds(steering_burst_nanoseconds) == rate_burst_duration);
 
 SteeringVerdict select_tunnel(const SteeringTable& table, ByteSpan payload,
                               SteeringPacket& packet) {

@@ -29,7 +29,7 @@ enum {
   steering_ipv4_header_size = 20,
   steering_ipv6_header_size = 40,
   steering_max_extension_count = 4,
-  steering_burst_nanoseconds = 250000000,  // As RateMeter::burst_duration.
+  steering_burst_nanoseconds = 250000000,  // As rate_burst_duration.
 };
 
 // The fixed part of an IPv4 or IPv6 header, in network byte order.

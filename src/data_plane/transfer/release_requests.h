@@ -12,7 +12,7 @@ class ReleaseRequests {
  public:
   void start_acquire(bool has_waiting_packets, TimePoint current_time) {
     is_steered_ = has_waiting_packets;
-    acquire_time_ = wait_start_time_ = request_time_ = current_time;
+    wait_start_time_ = request_time_ = current_time;
     interval_ = max_interval;
   }
   // The first packet has started to wait.
@@ -30,7 +30,6 @@ class ReleaseRequests {
   // Whether a front end is known to steer to the target at the epoch of the acquire.
   [[nodiscard]] bool is_steered() const { return is_steered_; }
   [[nodiscard]] TimePoint get_request_time() const { return request_time_; }
-  [[nodiscard]] TimePoint get_acquire_time() const { return acquire_time_; }
   // That of the pause, or of the acquire if no packet has waited.
   [[nodiscard]] TimePoint get_wait_start_time() const { return wait_start_time_; }
 
@@ -39,7 +38,6 @@ class ReleaseRequests {
   static constexpr Duration max_interval = 50ms;
 
   bool is_steered_ = false;
-  TimePoint acquire_time_;
   TimePoint wait_start_time_;
   TimePoint request_time_;
   Duration interval_{};

@@ -25,7 +25,6 @@ inline constexpr Duration barrier_timeout = 4ms;
 struct ReleaseTarget {
   Epoch epoch = 0;
   NodeAddress address;
-  TimePoint max_acquire_time;  // An upper bound on the start of its acquire, on the source's clock.
 };
 
 enum class DrainAction : std::uint8_t {

@@ -16,20 +16,26 @@ struct ShareHarness : LoadHarness {
 
   // Spreads total_rate over the tenant's tunnels by Zipf's law, in a random order.
   void shuffle_demand(double total_rate, double exponent);
+  // Returns the mean of forwarded_rate.
+  double measure_mean_rate(Duration duration);
+  // Returns what the worker has last received for the tenant.
+  [[nodiscard]] std::optional<proto::TenantShare> find_share(const WorkerId& worker);
   // Returns the time after which at least 99.9% of the demand was always forwarded.
   Duration run_demand(Duration duration);
 
   std::map<TunnelIndex, double> demands;
   std::map<TunnelIndex, double> committed_traffic;  // Within the tunnels' own commitments.
-  proto::TenantTotals totals;                       // Of the share that a worker has enforced last.
   // Other tenants then take all but the shares on every worker, and front ends pass only twice
   // what a worker forwards.
   bool is_flooded = true;
-  double forwarded_rate = 0;  // At present.
+  double forwarded_rate = 0;       // At present.
+  double forwarded_bit_count = 0;  // The integral of forwarded_rate.
   // The highest sum of own commitments and forwarded shares that any worker has had.
   double max_worker_rate = 0;
 
  private:
+  static constexpr Duration step = 50ms;
+
   struct Node {
     std::unique_ptr<Transport> transport;
     proto::NodeShares shares;
@@ -41,6 +47,8 @@ struct ShareHarness : LoadHarness {
                                       const std::vector<TunnelIndex>& indexes);
 
   std::map<OwnerId, Node> nodes_;
+  // How long each tunnel's bucket of the fair rate needs to fill.
+  std::map<std::pair<WorkerId, TunnelIndex>, double> fill_seconds_;
   std::mt19937_64 engine_;
   std::size_t step_count_ = 0;
 };

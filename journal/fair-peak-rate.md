@@ -1,0 +1,51 @@
+# One fair rate for a tenant's peak rate
+
+## Problem
+
+A tenant's `peak_rate` was one token bucket, divided between workers every 200 ms. [No such division is exact](bugs/limited-worker-took-all-spare-rate.md), and each fix added state that a move had to carry:
+a fraction of the worker's part, twelve bucket levels, and a bound on the time of their export. Six known issues remained. The scheduler also visited every tunnel of such a tenant five times a second.
+
+## Design
+
+Each tunnel may send one **fair rate** above its own commitment. The number is the same on every worker, so a move carries nothing, and a quiet tunnel shares no bucket with a flood.
+
+| Way to find the rate | Verdict |
+|---|---|
+| Integral control on the forwarded total alone | Not built. The total's slope is the number of limited tunnels, between 1 and 100,000, so no gain is both stable and fast. From an idle tenant's rate, it must fall by that factor |
+| Newton steps from the count of limited tunnels | Not built. It never overshoots upward, but needs several rounds of 400 ms downward, and none is limited at the start |
+| Each tunnel's demand | Exact, but the reports grow with the tunnels |
+| **A histogram of demands, and a balance** (kept) | One step, from under 1 kB for 100,000 tunnels. The balance of allowed minus forwarded bits corrects the rest |
+
+Each demand is split between two neighboring levels, which keeps the count and the sum. Using each bucket's mean would err downward, and so cut a shared commitment that equals the peak rate.
+The split errs upward, by at most 2.2%, and the balance removes that.
+
+The balance integrates each worker's latest rate, not its byte counts. A lost or late report then changes nothing, whereas counts that arrive after a stall look like a burst.
+
+An idle tenant's fair rate is its whole peak rate, or a single tunnel could not start. So all tunnels can burst together. An earlier attempt of this kind averaged four times the rate.
+With a debt of over 1 s, the fair rate therefore rises by only 10% in each round. In the fluid model of `FairRateControllerTest`, 1,000 random phases of up to eight times the rate give a worst minute of 1.047 times the rate.
+
+One number cannot bound a surge: with one tunnel at half of the rate and 899 idle ones, each of those may start at that rate. A bucket for the tenant on each worker would bound it by the number of workers,
+but quiet tunnels would share that bucket with floods again. The promise has a condition instead, and the surge uses only spare capacity.
+
+## The shared commitment keeps its shares
+
+A second fair rate would be simpler, but not exact. It must admit the largest tunnel's demand, so all tunnels of a worker could claim that much at once, ahead of other tenants' commitments.
+Shares add up to the commitment and fit their worker. No move ever carried them.
+
+A worker now lists only its 64 largest tunnels, which the scheduler may move, and sums the others. An unlisted tunnel that moves or fails over takes the mean of those along.
+The first version counted it twice once its new worker reported, and served under 99.9% for 600 ms after a failover of 200 equal tunnels at the full commitment.
+The count of tunnels in a report now says whether it covers the arrivals.
+
+A moved tunnel starts with full buckets, which hide its excess for up to seconds. So a rate above the commitment that lasts for two reports counts as demand too.
+
+A division at each move was first limited to listed tunnels. A tenant with only a peak rate lists none, so its target had no fair rate for up to 200 ms, and one move a second gave 58.8 Mbit/s of an allowed 50.
+
+## A committed packet has one test
+
+It used to be compared with the tunnel's peak rate first. It now passes on its commitment alone, and only charges the other bucket. Charging that bucket later, at the first excess,
+would save 12 bytes. But the time of those packets is then unknown, which either doubles the burst or drops packets below the rate. Both buckets and the counts take 56 bytes.
+
+## Cost
+
+- Each move adds a burst to a tunnel's own `peak_rate`. Only an operator or the scheduler moves tunnels. The tenant's balance repays it.
+- Without a scheduler, the fair rate follows neither the demand nor an extra rate's period.
