@@ -115,11 +115,13 @@ simulation-test: simulator
 	$(SIMULATOR) seeds --count 10800
 	$(SIMULATOR) seeds --count 100 --jobs 2 > build/simulation-summary.txt
 	$(SIMULATOR) seeds --count 100 --jobs 5 | diff build/simulation-summary.txt -
+	$(SIMULATOR) laptops --count 320
 	$(SIMULATOR) interleavings --stride 7
 	$(SIMULATOR) takeovers
 
 simulation-full: simulator
 	$(SIMULATOR) seeds --count 360000
+	$(SIMULATOR) laptops --count 10000
 	$(SIMULATOR) interleavings
 	$(SIMULATOR) takeovers
 

@@ -32,7 +32,8 @@ events:
   - {after: kill the other, delay: 5s, action: expect_traffic}
   - {name: start the store, after: expect_traffic, action: restart, role: store, select: all}
   - {name: start the controllers, after: start the store, action: restart, role: controller, select: all}
-  - {after: start the controllers, action: expect_convergence}
+  - {name: start the front end, after: start the controllers, action: restart, process: frontend-2}
+  - {after: start the front end, action: expect_convergence}
 
 minimums: {replayed_packet_count: 10000}
 maximums: {refused_tunnel_count: 0, non_fault_lost_packet_count: 0}

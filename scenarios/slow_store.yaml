@@ -31,10 +31,11 @@ events:
   - {at: 2s, every: 100ms, action: rekey, count: 5}
   - {at: 7s, action: kill, process: node-1}
   - {at: 15s, action: pause, process: node-2}
-  - {name: kill a front end, at: 23s, action: kill, role: frontend, probed_tunnels: 1000}
+  - {name: kill a front end, at: 23s, action: kill, process: frontend-1, probed_tunnels: 1000}
   - {after: kill, every: 400ms, repeat: 10, action: replay, select: previous}
   - {after: pause, every: 400ms, repeat: 10, action: replay, select: previous}
-  - {after: slow_disk, action: expect_convergence}
+  - {name: start the front end, after: slow_disk, action: restart, process: frontend-1}
+  - {after: start the front end, action: expect_convergence}
 
 minimums: {failed_over_tunnel_count: 4000, replayed_packet_count: 10000}
 maximums: {refused_tunnel_count: 0, non_fault_lost_packet_count: 0}

@@ -46,15 +46,17 @@ events:
   - {name: kill a node, after: kill the quorum, delay: 40s, action: kill, select: busiest}
   - {name: kill a second node, after: kill a node, delay: 50s, action: kill, select: busiest}
   - {name: kill a third node, after: kill a second node, delay: 50s, action: kill, select: busiest}
-  - {name: kill a front end, after: kill a third node, delay: 50s, action: kill, role: frontend, probed_tunnels: 2000}
-  - {name: kill a controller, after: kill a front end, delay: 50s, action: kill, role: controller, probed_tunnels: 2000}
+  - {name: kill a front end, after: kill a third node, delay: 50s, action: kill, process: frontend-1, probed_tunnels: 2000}
+  - {name: kill a controller, after: kill a front end, delay: 50s, action: kill, process: controller-1, probed_tunnels: 2000}
   - {after: kill a node, every: 500ms, repeat: 8, action: replay, select: previous}
   - {after: kill a second node, every: 500ms, repeat: 8, action: replay, select: previous}
   - {after: kill a third node, every: 500ms, repeat: 8, action: replay, select: previous}
   - {after: kill a front end, every: 500ms, repeat: 8, action: replay, select: previous}
   - {after: kill a controller, every: 500ms, repeat: 8, action: replay, select: previous}
   - {name: start the store, after: kill the quorum, delay: 310s, action: restart, select: previous}
-  - {after: start the store, action: expect_convergence}
+  - {name: start the front end, after: start the store, action: restart, process: frontend-1}
+  - {name: start the controller, after: start the front end, action: restart, process: controller-1}
+  - {after: start the controller, action: expect_convergence}
 
 minimums:
   tunnel_count: 20000

@@ -16,6 +16,7 @@ events:
   - {after: recovery, action: replay}
   - {name: start the store, after: replay, action: restart, role: store, select: all}
   - {name: start the controllers, after: start the store, action: restart, role: controller, select: all}
-  - {after: start the controllers, action: expect_convergence}
+  - {name: start the front end, after: start the controllers, action: restart, process: frontend-2}
+  - {after: start the front end, action: expect_convergence}
 
 minimums: {replayed_packet_count: 20}

@@ -20,12 +20,14 @@ events:
   - {name: kill a node, after: expect_refusal, action: kill, select: busiest}
   - {name: failover, after: kill a node, action: expect_traffic}
   - {after: failover, action: replay}
-  - {name: kill a front end, after: replay, action: kill, role: frontend}
-  - {name: kill a controller, after: kill a front end, action: kill, role: controller}
+  - {name: kill a front end, after: replay, action: kill, process: frontend-1}
+  - {name: kill a controller, after: kill a front end, action: kill, process: controller-1}
   - {after: kill a controller, action: rebind_nat, group: homes}
   - {name: recovery, after: rebind_nat, action: expect_traffic}
   - {name: start the store, after: recovery, delay: 5s, action: restart, role: store, select: all}
-  - {after: start the store, action: expect_convergence}
+  - {name: start the front end, after: start the store, action: restart, process: frontend-1}
+  - {name: start the controller, after: start the front end, action: restart, process: controller-1}
+  - {after: start the controller, action: expect_convergence}
 
 minimums: {rekey_count: 96, failed_over_tunnel_count: 1, replayed_packet_count: 20}
 maximums: {missing_usage_packet_count: 0, excess_usage_packet_count: 0}

@@ -6,6 +6,7 @@
 
 #include "simulator/enumeration.h"
 #include "simulator/job_pool.h"
+#include "simulator/laptop_run.h"
 #include "simulator/scale_run.h"
 #include "simulator/seeded_run.h"
 
@@ -102,8 +103,9 @@ Expected<bool> run_mode(const std::string& mode, const Arguments& arguments) {
     return run_scripts(arguments, list_interleaving_scripts(), FaultModel::participant_crash);
   if (mode == "takeovers")
     return run_scripts(arguments, list_takeover_scripts(), FaultModel::controller_takeover);
+  const auto run_job = mode == "laptops" ? run_laptops : run_seed;
   return run_selection(arguments, "seed", arguments.count.value_or(1),
-                       [&](std::uint64_t seed) { return run_seed(seed, arguments.is_verbose); });
+                       [&](std::uint64_t seed) { return run_job(seed, arguments.is_verbose); });
 }
 
 int run_command(int argc, char** argv) {
@@ -115,10 +117,11 @@ int run_command(int argc, char** argv) {
   const CLI::Range positive(std::int64_t{1}, std::numeric_limits<std::int64_t>::max(), "POSITIVE");
   const CLI::Range not_negative(std::int64_t{0}, std::numeric_limits<std::int64_t>::max(),
                                 "NONNEGATIVE");
-  app.add_option("mode", mode, "Random runs, one of the two enumerations, or one large run")
+  app.add_option("mode", mode,
+                 "Random runs of sites or laptops, one of the two enumerations, or one large run")
       ->required()
-      ->transform(
-          CLI::IsMember({"seeds", "interleavings", "takeovers", "scale"}, CLI::ignore_case));
+      ->transform(CLI::IsMember({"seeds", "laptops", "interleavings", "takeovers", "scale"},
+                                CLI::ignore_case));
   app.add_option("--first", arguments.first, "The first seed or script (default: 0)")
       ->check(not_negative);
   app.add_option("--count", arguments.count, "How many to run (default: one seed, or all scripts)")

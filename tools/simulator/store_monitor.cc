@@ -64,9 +64,14 @@ std::optional<Epoch> StoreMonitor::find_storage_epoch(SaId sa_id) const {
 
 void StoreMonitor::check_writer(const IncarnationId& writer, const Transaction& transaction) {
   if (has_rolled_back()) return;
+  // The scheduler writes a remote session's first placement and session with its tunnel.
+  const bool puts_tunnel = std::ranges::any_of(transaction.writes, [&](const StoreWrite& write) {
+    return write.value && write.key.starts_with(state_.tunnels.get_prefix());
+  });
   for (const StoreWrite& write : transaction.writes) {
-    const std::optional<std::uint32_t> lease_index = find_required_lease(state_, write.key);
+    std::optional<std::uint32_t> lease_index = find_required_lease(state_, write.key);
     if (!lease_index) continue;
+    if (puts_tunnel) lease_index = scheduler_lease_index;
     const proto::LeaseRecord* lease = state_.leases.find_record(*lease_index);
     if (lease == nullptr || to_incarnation_id(lease->holder()) != writer) {
       trace_.report_violation("lease fencing", "a controller without lease {} wrote {}",

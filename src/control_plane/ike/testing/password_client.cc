@@ -4,12 +4,15 @@
 #include "control_plane/ike/encoding/wire.h"
 #include "control_plane/ike/message.h"
 #include "control_plane/ike/nat_detection.h"
+#include "control_plane/ike/state_codec.h"
 #include "control_plane/ike/testing/session_pair.h"
 #include "shared/common/testing/hex.h"
 #include "shared/crypto/mschapv2.h"
 
 namespace ipsecgw::ike {
 namespace {
+
+constexpr Spi client_inbound_spi = 0x1234;
 
 // The peer's challenge is all zeros.
 crypto::MschapProofs compute_proofs(ByteSpan challenge_request, const std::string& user_name,
@@ -31,7 +34,7 @@ PasswordClient::PasswordClient(std::uint64_t seed, std::string user_name, std::s
   first_request.initiator_id_body = encode_identity(Identity::parse("192.168.1.2").value());
   first_request.configuration_body = decode_hex("0100000000010000");
   const std::vector<IpPrefix> any_address = parse_prefixes({"0.0.0.0/0"});
-  add_child_offer({}, {0x1234, ChildSelectors::from_prefixes(any_address, any_address)},
+  add_child_offer({}, {client_inbound_spi, ChildSelectors::from_prefixes(any_address, any_address)},
                   std::nullopt, first_request);
   keys_.initiator_spi = random_.generate_integer<IkeSpi>();
 }
@@ -86,6 +89,23 @@ std::optional<Bytes> PasswordClient::answer_request(ByteSpan message) {
 void PasswordClient::request_address(const IpAddress& address) {
   first_request.configuration_body = decode_hex("0100000000010004");
   std::ranges::copy(address.get_bytes(), std::back_inserter(first_request.configuration_body));
+}
+
+proto::ChildSaParameters PasswordClient::derive_child() const {
+  const std::vector<Proposal>& proposals = responses.back().proposals;
+  ChildSa child;
+  child.suite = select_proposal(EspPolicy(), proposals, DhGroup::none).value().suite;
+  child.keys = derive_child_keys(keys_, Role::initiator, child.suite, {}, transcript_.nonces);
+  child.id = derive_child_id(child.keys, Role::initiator);
+  child.inbound_spi = client_inbound_spi;
+  child.outbound_spi = static_cast<Spi>(proposals.front().spi);
+  proto::ChildSaParameters parameters;
+  encode_child_parameters(child, {}, parameters);
+  return parameters;
+}
+
+IpAddress PasswordClient::get_assigned_address() const {
+  return responses.back().initiator_selectors.value().front().first_address;
 }
 
 Bytes PasswordClient::make_eap_response(ByteSpan request) const {

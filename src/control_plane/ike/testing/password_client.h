@@ -5,6 +5,7 @@
 
 #include "control_plane/ike/encoding/payloads.h"
 #include "control_plane/ike/key_agreement.h"
+#include "proto/types.pb.h"
 #include "shared/common/testing/seeded_random.h"
 
 namespace ipsecgw::ike {
@@ -33,6 +34,9 @@ class PasswordClient {
     return std::ranges::any_of(
         responses, [](const Payloads& response) { return !response.proposals.empty(); });
   }
+  // Each requires is_established(), and no exchange after the sign-in. The child has no selectors.
+  [[nodiscard]] proto::ChildSaParameters derive_child() const;
+  [[nodiscard]] IpAddress get_assigned_address() const;
   [[nodiscard]] const IkeSaKeys& get_keys() const { return keys_; }
 
   // Without IDr. It asks for an IPv4 address.
