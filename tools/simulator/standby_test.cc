@@ -21,7 +21,11 @@ class StandbyTest : public testing::Test, public Simulation {
               message.steer_command().targets_size() + message.steering_update().tunnels_size();
           for (const proto::AcquireCommand& command : message.tunnel_commands().acquires()) {
             if (command.has_sa_set()) ++keyed_acquire_count;
-            if (command.standby_sa_set_version() != 0) ++activation_count;
+          }
+          for (const proto::TunnelStatus& status : message.tunnel_statuses().statuses()) {
+            if (status.is_takeover() && status.phase() == proto::TUNNEL_PHASE_ACTIVE) {
+              ++activation_count;
+            }
           }
         });
     cluster.store.add_commit_observer([this](const auto& /*writer*/, const auto& transaction) {

@@ -29,7 +29,11 @@ TransferMonitor::TransferMonitor(Cluster& cluster, const StoreMonitor& store_mon
       check_command(command);
       record_acquire(command);
     }
-    for (const auto& command : message.tunnel_commands().standbys()) check_command(command);
+    for (const auto& command : message.tunnel_commands().standbys()) {
+      check_command(command);
+      copied_versions_[{command.tunnel_index(), command.epoch()}].insert(
+          command.sa_set().version());
+    }
     for (const auto& status : message.tunnel_statuses().statuses())
       check_status(sender.name, status);
   });
@@ -68,20 +72,21 @@ void TransferMonitor::record_acquire(const proto::AcquireCommand& command) {
     cluster_.trace.report_violation("epoch order", "tunnel index {} has two targets at epoch {}",
                                     command.tunnel_index(), command.epoch());
   }
-  const std::uint64_t version =
-      std::max(command.sa_set().version(), command.standby_sa_set_version());
-  acquire.sa_set_versions.insert(version);
-  if (command.standby_sa_set_version() != 0) cluster_.trace.count_event("standby activations");
+  acquire.sa_set_versions.insert(command.sa_set().version());
 }
 
 void TransferMonitor::check_status(const std::string& node_name,
                                    const proto::TunnelStatus& status) {
   if (status.phase() > proto::TUNNEL_PHASE_ACTIVE) return;
-  if (!acquires_[{status.tunnel_index(), status.epoch()}].sa_set_versions.contains(
-          status.sa_set_version())) {
+  if (status.is_takeover()) cluster_.trace.count_event("standby activations");
+  const std::pair key(status.tunnel_index(), status.epoch());
+  const auto acquire = acquires_.find(key);
+  if (!copied_versions_[key].contains(status.sa_set_version()) &&
+      (acquire == acquires_.end() ||
+       !acquire->second.sa_set_versions.contains(status.sa_set_version()))) {
     cluster_.trace.report_violation(
         "SA installation",
-        "{} has SA set version {} of tunnel index {}, which no acquire of epoch {} named",
+        "{} has SA set version {} of tunnel index {}, which no command of epoch {} named",
         node_name, status.sa_set_version(), status.tunnel_index(), status.epoch());
   }
   for (const auto& [epoch, time] :

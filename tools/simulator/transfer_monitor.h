@@ -29,6 +29,8 @@ class TransferMonitor {
   Cluster& cluster_;
   const StoreMonitor& store_monitor_;
   std::map<std::pair<TunnelIndex, Epoch>, Acquire> acquires_;
+  // The SA set versions of the standby copies. An epoch can have several standbys in turn.
+  std::map<std::pair<TunnelIndex, Epoch>, std::set<std::uint64_t>> copied_versions_;
   // When each worker first gave its counters of a tunnel index to each epoch.
   std::map<std::pair<WorkerId, TunnelIndex>, std::map<Epoch, TimePoint>> release_times_;
 };

@@ -106,6 +106,7 @@ void Controller::handle_message(const Member& sender, const proto::ControlMessag
   if (message.has_node_status()) {
     node_history_verifier_.verify_mark(sender.incarnation, message.node_status().history_mark());
   }
+  failure_announcer_.handle_subscription(message.steering_subscription());
   lease_manager_.handle_message(sender, message);
   shard_host_.handle_message(sender, message);
   // Front ends send IKE to each controller that answers them, and this one could not forward it.

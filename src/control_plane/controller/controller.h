@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "control_plane/controller/failure_announcer.h"
 #include "control_plane/controller/lease_manager.h"
 #include "control_plane/controller/member_contacts.h"
 #include "control_plane/controller/message_backlog.h"
@@ -42,6 +43,7 @@ class Controller final : private LeaseManager::Listener {
   PoolOptions pool_options_;
   Provisioner* provisioner_;
   LeaseManager lease_manager_;
+  FailureAnnouncer failure_announcer_{context_};
   ShardHost shard_host_;
   SteeringPublisher steering_publisher_;
   AdminClient admin_client_;

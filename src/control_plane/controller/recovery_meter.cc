@@ -60,7 +60,7 @@ void RecoveryMeter::handle_node_change(const proto::NodeRecord& previous,
     evicted_node_ = get_incarnation(*current);
     step_times_.clear();
     record_step("evicted");
-    if (current->activates_standbys()) record_step("acquired");
+    record_step("acquired");
   } else if (is_live(previous) && !contains_witness(previous.witness_set(), evicted_node_)) {
     return;
   }

@@ -182,10 +182,7 @@ void SteeringPublisher::watch_tables() {
     table_subscriptions_.push_back(table.add_listener(
         [handle_change](const auto& key, const auto*, const auto*) { handle_change(key); }));
   };
-  watch_table(state.nodes, [this](const OwnerId& owner) {
-    mark_pending(owner_changes_, owner);
-    announce_failure(owner);
-  });
+  watch_table(state.nodes, [this](const OwnerId& owner) { mark_pending(owner_changes_, owner); });
   watch_table(state.node_settings, [this](const std::string& name) {
     for (const auto& [owner, entry] : context_.state.nodes.get_entries()) {
       if (entry.record.node().name() == name) mark_pending(owner_changes_, owner);
@@ -239,16 +236,6 @@ void SteeringPublisher::watch_tables() {
       schedule_updates();
     }
   });
-}
-
-void SteeringPublisher::announce_failure(const OwnerId& owner) {
-  const proto::NodeRecord* node = context_.state.nodes.find_record(owner);
-  if (node == nullptr || !node->activates_standbys()) return;
-  proto::ControlMessage message;
-  *message.mutable_steer_command()->add_failed_owners() = to_proto(owner);
-  for (const auto& [frontend, entry] : context_.state.frontends.get_entries()) {
-    context_.transport.send_message(frontend, message);
-  }
 }
 
 template <typename Key>

@@ -60,8 +60,6 @@ class SteeringPublisher {
   };
 
   void watch_tables();
-  // Tells every front end if owner has failed, because its publisher may have failed too.
-  void announce_failure(const OwnerId& owner);
   // Makes key pending in each stream of group, or in every stream if group is null.
   template <typename Key>
   void mark_pending(ChangeHistory<Key>& history, const Key& key,

@@ -78,6 +78,8 @@ std::optional<Epoch> find_discard_epoch(const ClusterState& state,
   const WorkerId worker = to_worker_id(status.worker());
   if (const proto::PlacementRecord* placement = state.placements.find_record(tunnel_index)) {
     if (absl::c_linear_search(list_holders(*placement), worker)) return std::nullopt;
+    // A takeover may have won the counters that the target still has to ask for.
+    if (status.is_takeover() && !placement->is_active()) return std::nullopt;
     return placement->epoch();
   }
   // The state is a deleted tunnel's. The fence must stay below the index's next first epoch.
@@ -141,7 +143,7 @@ void discard_if_obsolete(ShardServices& services, const Lease& lease,
   if (status.phase() == proto::TUNNEL_PHASE_DISCARDED) return;
   const WorkerId worker = to_worker_id(status.worker());
   const auto epoch = find_discard_epoch(services.controller.state, status);
-  if (epoch && status.epoch() < *epoch) {
+  if (epoch && (status.epoch() < *epoch || (status.epoch() == *epoch && status.is_takeover()))) {
     send_discard(services, lease, status.tunnel_index(), worker, *epoch);
   }
 }
@@ -158,6 +160,9 @@ void send_standby_copy(const TunnelContext& context) {
   fill_spec(context, context.services.networks, node, *command.mutable_spec());
   command.mutable_spec()->set_revision(context.state.get_revision());
   *command.mutable_sa_set() = std::move(*sa_set);
+  proto::CounterSource& predecessor = *command.add_predecessors();
+  *predecessor.mutable_worker() = context.placement->worker();
+  predecessor.set_epoch(context.placement->epoch());
   context.services.outbox.add_standby_copy(to_incarnation_id(node.incarnation()),
                                            std::move(command));
 }

@@ -9,7 +9,6 @@
 #include "control_plane/shard/node_commands.h"
 #include "control_plane/shard/remote_access/first_session.h"
 #include "control_plane/shard/route_publisher.h"
-#include "control_plane/shard/standby_activator.h"
 #include "control_plane/shard/tunnel_lifecycle.h"
 #include "shared/common/proto_conversion.h"
 
@@ -18,7 +17,7 @@ namespace {
 
 // Between the tunnels of one tenant. It bounds the commands and store writes that follow a change.
 constexpr Duration fan_out_interval = 250us;
-// A standby that has not answered its activation by then gets the whole acquire.
+// A standby that has not reported its takeover by then gets the whole acquire.
 constexpr Duration standby_answer_timeout = 200ms;
 
 // The previous holder of a shard may have stored an SA set or spec without installing it, so its
@@ -59,10 +58,6 @@ class ShardHost::Implementation {
       const std::optional<TunnelRecords> records = TunnelRecords::find(state_, index);
       if (records && records->is_placement_converged()) {
         services_.work_queue.set_deadline(index, get_audit_time(*records, current_time));
-      } else if (records && records->implied_acquire) {
-        const proto::WorkerId& worker = records->placement->predecessors(0).worker();
-        schedule_activation(to_owner_id(worker.owner())).set(shard_index);
-        services_.work_queue.set_deadline(index, current_time + standby_answer_timeout);
       } else {
         services_.work_queue.add_ready(index);
       }
@@ -223,30 +218,6 @@ class ShardHost::Implementation {
     if (tunnel->lifecycle.get_standby().handle_status(status) || needs_keys) schedule_tunnel(index);
   }
 
-  // Returns the shards for which the standbys of owner are about to be activated.
-  std::bitset<shard_count>& schedule_activation(const OwnerId& owner) {
-    if (!activation_timer_.is_pending())
-      activation_timer_.start_once(0s, [this] { activate_standbys(); });
-    return pending_activations_[owner];
-  }
-
-  void activate_standbys() {
-    for (const auto& [owner, is_pending] : std::exchange(pending_activations_, {})) {
-      std::array<const Lease*, shard_count> leases{};
-      for (ShardIndex index = 0; index < shard_count; ++index) {
-        if (is_pending[index] && shards_[index]) leases[index] = &shards_[index]->lease;
-      }
-      activator_.activate_standbys(owner, leases);
-      const auto schedule_tunnels = [this, failed_owner = owner] {
-        for (const TunnelIndex index : services_.index.list_owner_tunnels(failed_owner)) {
-          if (!unconverged_tunnels_.contains(index)) schedule_tunnel(index);
-        }
-      };
-      services_.controller.loop.post_delayed_task(standby_answer_timeout,
-                                                  scope_.bind_callback(schedule_tunnels));
-    }
-  }
-
   // The answer tells the node that IKE can verify the peer's new address, which needs a write.
   void answer_peer_report(TunnelIndex index) {
     if (services_.controller.store.get_diagnosis().is_full) return;
@@ -350,15 +321,27 @@ class ShardHost::Implementation {
         current != nullptr && current->record.state() == proto::OWNER_STATE_SEALED) {
       return;
     }
-    const bool activates_standbys = current != nullptr && current->record.activates_standbys();
+    const bool has_failed = current != nullptr && current->record.activates_standbys();
     for (const TunnelIndex index : services_.index.list_owner_tunnels(owner)) {
-      if (!activates_standbys || !activator_.has_standby(owner, index) ||
-          outdated_standbys_.contains(index)) {
-        schedule_tunnel(index);
-      }
+      if (!has_failed || !has_current_standby(index)) schedule_tunnel(index);
     }
-    if (activates_standbys) schedule_activation(owner).set();
+    if (has_failed) {
+      const auto schedule_tunnels = [this, owner] {
+        for (const TunnelIndex index : services_.index.list_owner_tunnels(owner)) {
+          if (!unconverged_tunnels_.contains(index)) schedule_tunnel(index);
+        }
+      };
+      services_.controller.loop.post_delayed_task(standby_answer_timeout,
+                                                  scope_.bind_callback(schedule_tunnels));
+    }
     schedule_unconverged_tunnels();
+  }
+
+  // Such a standby takes over by itself.
+  [[nodiscard]] bool has_current_standby(TunnelIndex index) const {
+    const proto::PlacementRecord* placement = state_.placements.find_record(index);
+    return placement != nullptr && !outdated_standbys_.contains(index) &&
+           state_.is_owner_active(to_owner_id(placement->standby().owner()));
   }
 
   void schedule_unconverged_tunnels() {
@@ -376,9 +359,6 @@ class ShardHost::Implementation {
   SecondaryIndex<Vni, TunnelIndex> closing_tunnels_;    // Deleted ones that only have IKE SAs left.
   absl::flat_hash_set<TunnelIndex> partial_tunnels_;    // May have some of shards that it lost.
   absl::flat_hash_set<TunnelIndex> outdated_standbys_;  // Tunnels whose copy is unconfirmed.
-  StandbyActivator activator_{services_};
-  std::map<OwnerId, std::bitset<shard_count>> pending_activations_;
-  Timer activation_timer_{services_.controller.loop};
   std::vector<Subscription> subscriptions_;
   CallbackScope scope_;
 };

@@ -33,6 +33,7 @@ bool TunnelPlacement::handle_status(const TunnelContext& context,
   }
   // RELEASED means that the store has a later acquire than the mirror. It supersedes ACTIVE.
   progress_.phase = std::max(progress_.phase, status.phase());
+  progress_.is_takeover = status.is_takeover();
   if (status.phase() == proto::TUNNEL_PHASE_ACTIVE) {
     progress_.lineage = status.lineage();
     progress_.active_sa_set_version =
@@ -138,7 +139,7 @@ TimePoint TunnelPlacement::command_target(const TunnelContext& context) {
   CommandVersion version{
       context.session.sa_set_version(),
       context.services.networks.get_spec_revision(context, context.get_target_node())};
-  if (progress_.phase >= proto::TUNNEL_PHASE_ACTIVE &&
+  if (progress_.phase >= proto::TUNNEL_PHASE_ACTIVE && !progress_.is_takeover &&
       progress_.active_sa_set_version >= version.sa_set_version &&
       progress_.received_spec_revision >= version.spec_revision) {
     return no_deadline;

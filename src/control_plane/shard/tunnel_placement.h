@@ -64,7 +64,8 @@ class TunnelPlacement {
     CommandVersion sent_version;
     ResendSchedule acquire_schedule;
     proto::TunnelPhase phase = proto::TUNNEL_PHASE_UNSPECIFIED;
-    TenureId lineage = 0;  // Known in the active phase.
+    bool is_takeover = false;  // As of the latest status. Any command confirms a takeover.
+    TenureId lineage = 0;      // Known in the active phase.
     std::uint64_t active_sa_set_version = 0;
     std::uint64_t received_sa_set_version = 0;
     Revision received_spec_revision = 0;

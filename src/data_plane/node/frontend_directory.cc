@@ -1,5 +1,6 @@
 #include "data_plane/node/frontend_directory.h"
 
+#include "data_plane/packet_io/link/failover_messages.h"
 #include "proto/membership.pb.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/packet/rendezvous_hash.h"
@@ -58,6 +59,13 @@ const UsableFrontends& FrontendDirectory::monitor_group(const std::string& group
   }
   if (monitored_groups_.size() == 1) probe_time_ = idle_probe_time_ = {};
   return group->second;
+}
+
+void FrontendDirectory::write_failure_report(std::optional<LinkMemberId> frontend,
+                                             const proto::FailureReport& report) {
+  for (const auto& [member, state] : frontends_) {
+    if (!frontend || member == frontend) write_failover_message(link_, member, report);
+  }
 }
 
 void FrontendDirectory::write_probe_response(LinkMemberId frontend) {

@@ -13,8 +13,9 @@
 
 namespace ipsecgw {
 namespace proto {
+class FailureReport;
 class NodeDirective;
-}
+}  // namespace proto
 
 // The front ends of a group that can carry packets: the responsive ones, or all if none is.
 struct UsableFrontends {
@@ -74,6 +75,9 @@ class FrontendDirectory {
   // The monitored groups with a responsive front end, or null. Each change makes a new object.
   [[nodiscard]] const GroupNames& get_responsive_groups() const { return responsive_groups_; }
 
+  // Without frontend, it goes to all of them.
+  void write_failure_report(std::optional<LinkMemberId> frontend,
+                            const proto::FailureReport& report);
   void write_probe_response(LinkMemberId frontend);
   void handle_probe_response(LinkMemberId sender);
   // Writes the probes that are due to the link. If has_quorum, a probe also carries a response to a

@@ -20,15 +20,6 @@ constexpr Duration worker_stop_timeout = 500ms;
 
 }  // namespace
 
-template <typename Argument, typename Handler>
-std::function<void(Argument)> NodeAgent::bind_to_loop(Handler handler) {
-  return [&loop = loop_, handler = scope_.bind_callback(std::move(handler))](Argument argument) {
-    loop.post_task([handler = handler, argument = std::move(argument)]() mutable {
-      handler(std::move(argument));
-    });
-  };
-}
-
 NodeAgent::NodeAgent(EventLoop& loop, Transport& transport, RandomSource& random,
                      proto::NodeDescriptor descriptor, Duration failure_timeout,
                      std::vector<HostBinding<WorkerHost>> workers, HostBinding<WitnessHost> witness,
@@ -45,10 +36,10 @@ NodeAgent::NodeAgent(EventLoop& loop, Transport& transport, RandomSource& random
       status_timer_(loop) {
   for (const HostBinding<WorkerHost>& worker : workers_) {
     worker.host->set_report_handler(bind_to_loop<WorkerReport>(
-        [this](WorkerReport report) { handle_worker_report(std::move(report)); }));
+        loop_, scope_, [this](WorkerReport report) { handle_worker_report(std::move(report)); }));
   }
   witness_.host->set_report_handler(bind_to_loop<WitnessReport>(
-      [this](WitnessReport report) { handle_witness_report(std::move(report)); }));
+      loop_, scope_, [this](WitnessReport report) { handle_witness_report(std::move(report)); }));
   transport_.set_message_handler(
       scope_.bind_callback([this](const Member& sender, const proto::ControlMessage& message) {
         handle_message(sender, message);
@@ -63,7 +54,7 @@ void NodeAgent::stop_node(std::function<void(const std::string& counts)> callbac
   };
   stop_timer_.start_once(worker_stop_timeout, finish_stop);
   const auto collect_last_traffic =
-      bind_to_loop<TrafficBatch>([this, finish_stop](const TrafficBatch& batch) {
+      bind_to_loop<TrafficBatch>(loop_, scope_, [this, finish_stop](const TrafficBatch& batch) {
         collect_traffic(batch);
         if (++stopped_worker_count_ == workers_.size()) stop_timer_.start_once(0s, finish_stop);
       });
@@ -101,6 +92,7 @@ void NodeAgent::handle_message(const Member& sender, const proto::ControlMessage
   } else if (message.has_tunnel_commands()) {
     record_history_mark(sender.incarnation, message.tunnel_commands().history_mark());
     handle_commands(sender.incarnation, message.tunnel_commands());
+    failover_.handle_failures(message.tunnel_commands().failed_owners());
   } else if (message.has_route_table_update()) {
     for (const auto& [controller, commands] :
          route_cache_.apply_update(message.route_table_update())) {
@@ -175,14 +167,8 @@ void NodeAgent::handle_commands(const IncarnationId& controller,
   }
   for (const proto::AcquireCommand& command : commands.acquires()) {
     if (!accept_command(controller, command)) continue;
-    if (command.standby_sa_set_version() == 0) {
-      if (std::optional<SharedRoutes> routes = route_cache_.resolve_routes(controller, command)) {
-        batches[command.worker().index()].acquires.push_back({command, std::move(*routes)});
-      }
-    } else if (std::optional<WorkerCommands::Acquire> acquire = copies.complete_acquire(command)) {
-      batches[command.worker().index()].acquires.push_back(std::move(*acquire));
-    } else {
-      *answer.mutable_tunnel_statuses()->add_standbys() = copies.get_status(command);
+    if (std::optional<SharedRoutes> routes = route_cache_.resolve_routes(controller, command)) {
+      batches[command.worker().index()].acquires.push_back({command, std::move(*routes)});
     }
   }
   if (answer.has_tunnel_statuses()) transport_.send_message(controller, std::move(answer));
@@ -212,8 +198,8 @@ void NodeAgent::record_history_mark(const IncarnationId& controller,
 
 void NodeAgent::handle_seal_request(const IncarnationId& controller,
                                     const proto::SealRequest& request) {
-  auto send_response =
-      bind_to_loop<proto::SealResponse>([this, controller](proto::SealResponse response) {
+  auto send_response = bind_to_loop<proto::SealResponse>(
+      loop_, scope_, [this, controller](proto::SealResponse response) {
         proto::ControlMessage message;
         *message.mutable_seal_response() = std::move(response);
         transport_.send_message(controller, std::move(message));
@@ -226,6 +212,7 @@ void NodeAgent::handle_seal_request(const IncarnationId& controller,
 void NodeAgent::handle_worker_report(WorkerReport report) {
   if (report.worker.owner != owner_.id) return;
   if (report.ledger_health.is_sealed) return replace_failed_owner();
+  for (const ReceivedPoll& poll : report.polls) failover_.handle_poll(report.worker.index, poll);
   collect_traffic(report.traffic);
   send_tunnel_statuses(std::move(report.statuses));
   if (report.load) {

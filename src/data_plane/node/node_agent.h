@@ -6,8 +6,8 @@
 #include <set>
 
 #include "data_plane/node/crash_detector.h"
+#include "data_plane/node/failover_agent.h"
 #include "data_plane/node/route_cache.h"
-#include "data_plane/node/standby_copies.h"
 #include "data_plane/node/traffic_reporter.h"
 #include "data_plane/node/worker_host.h"
 #include "shared/common/event_loop.h"
@@ -15,14 +15,6 @@
 #include "shared/rpc/transport.h"
 
 namespace ipsecgw {
-
-// A host, and the only way in which the agent may reach it once its thread runs.
-template <typename Host>
-struct HostBinding {
-  Host* host = nullptr;
-  // Runs tasks in order on the host's thread, each followed by an iteration of the host.
-  std::function<void(Task)> post_task;
-};
 
 // Sans-I/O. Used on one event loop.
 class NodeAgent {
@@ -69,10 +61,6 @@ class NodeAgent {
     IncarnationId controller;
   };
 
-  // Returns a function that any thread may call, and that runs handler on the event loop.
-  template <typename Argument, typename Handler>
-  [[nodiscard]] std::function<void(Argument)> bind_to_loop(Handler handler);
-
   void handle_directive(const IncarnationId& scheduler, const proto::NodeDirective& directive);
   void handle_commands(const IncarnationId& controller, const proto::TunnelCommands& commands);
   template <typename Command>
@@ -104,6 +92,7 @@ class NodeAgent {
   const HostBinding<WitnessHost> witness_;
 
   Owner owner_;
+  FailoverAgent failover_{loop_, workers_, witness_, owner_.standby_copies};
   TrafficReporter traffic_;
   bool is_stopping_ = false;
   std::size_t stopped_worker_count_ = 0;

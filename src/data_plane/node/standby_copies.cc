@@ -14,20 +14,26 @@ void StandbyCopies::apply_command(const proto::AcquireCommand& command, SharedRo
   const bool is_update = command.has_sa_set() && find_copy(command) != nullptr;
   WorkerCommands::Acquire& copy = copies_[command.tunnel_index()];
   WorkerCommands::Acquire other{command, std::move(routes)};
-  if (command.spec().revision() >= copy.command.spec().revision()) std::swap(copy, other);
+  if (std::pair(command.epoch(), command.spec().revision()) >=
+      std::pair(copy.command.epoch(), copy.command.spec().revision())) {
+    std::swap(copy, other);
+  }
   if (is_update) merge_sa_sets(other.command, copy.command);
   if (!copy.command.has_sa_set()) copies_.erase(command.tunnel_index());
 }
 
-std::optional<WorkerCommands::Acquire> StandbyCopies::complete_acquire(
-    const proto::AcquireCommand& command) {
-  const proto::AcquireCommand* copy = find_copy(command);
-  if (copy == nullptr) return std::nullopt;
-  // An older set may lack an SA, which the tenure would then count as deleted.
-  if (copy->sa_set().version() != command.standby_sa_set_version()) return std::nullopt;
-  WorkerCommands::Acquire acquire = std::move(copies_.extract(command.tunnel_index()).mapped());
-  acquire.command.MergeFrom(command);
-  return acquire;
+std::vector<WorkerCommands::Acquire> StandbyCopies::take_copies(const OwnerId& owner) {
+  std::vector<WorkerCommands::Acquire> copies;
+  for (auto position = copies_.begin(); position != copies_.end();) {
+    const auto& predecessors = position->second.command.predecessors();
+    if (predecessors.empty() || to_owner_id(predecessors[0].worker().owner()) != owner) {
+      ++position;
+      continue;
+    }
+    copies.push_back(std::move(position->second));
+    position = copies_.erase(position);
+  }
+  return copies;
 }
 
 proto::TunnelStatus StandbyCopies::get_status(const proto::AcquireCommand& command) const {

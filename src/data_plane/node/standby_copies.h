@@ -7,18 +7,17 @@
 
 namespace ipsecgw {
 
-// A copy is only the content of a later acquire, sent in advance. No worker sees it until a shard
-// sends that acquire and names the copy's version, so a stale or missing copy costs only time.
+// A copy is a later acquire, sent in advance. No worker sees it until its predecessor fails. The
+// sealed ledger then decides what it is good for, so a stale or missing copy costs only time.
 class StandbyCopies {
  public:
   // Keeps command as its tunnel's copy. Without an SA set, it wipes the copy of its epoch and
-  // worker. Does nothing if the copy has a higher spec revision, which is that of the sender's
-  // mirror.
+  // worker. The copy with the higher epoch stays, and then the one with the higher spec revision,
+  // which is that of the sender's mirror.
   void apply_command(const proto::AcquireCommand& command, SharedRoutes routes);
 
-  // Removes the copy that command names, and returns command with its content.
-  [[nodiscard]] std::optional<WorkerCommands::Acquire> complete_acquire(
-      const proto::AcquireCommand& command);
+  // Removes and returns the copies whose predecessor is a worker of owner.
+  [[nodiscard]] std::vector<WorkerCommands::Acquire> take_copies(const OwnerId& owner);
 
   // Describes the copy for the tunnel, epoch and worker of command. An absent one has version zero.
   [[nodiscard]] proto::TunnelStatus get_status(const proto::AcquireCommand& command) const;

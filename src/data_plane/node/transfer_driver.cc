@@ -53,6 +53,7 @@ void TransferDriver::handle_acquire(const proto::AcquireCommand& command,
 
   if (tunnel->ownership.get_phase() != OwnershipPhase::idle &&
       tunnel->ownership.get_acquired_epoch() == command.epoch()) {
+    if (!command.is_takeover()) tunnel->ownership.confirm_takeover();
     if (command.is_steered()) tunnel->release_requests.mark_steered();
     tunnels_.apply_spec(*tunnel, command.spec(), routes, current_time);
     receive_sa_sets(*tunnel, command);
@@ -64,8 +65,7 @@ void TransferDriver::handle_acquire(const proto::AcquireCommand& command,
   // is reported with its first request, so that the pause does not include the round before it.
   const bool awaits_start_round = tunnel->collector && tunnel->collector->has_live_predecessor() &&
                                   tunnel->tenures.get_start_round() > ledger_.get_committed_round();
-  if (command.standby_sa_set_version() == 0 && !awaits_start_round)
-    reporter_.report_tunnel(*tunnel);
+  if (!command.is_takeover() && !awaits_start_round) reporter_.report_tunnel(*tunnel);
 }
 
 void TransferDriver::receive_sa_sets(HostedTunnel& tunnel, const proto::AcquireCommand& command) {
@@ -92,7 +92,7 @@ void TransferDriver::advance_commit(HostedTunnel& tunnel) {
 
 void TransferDriver::start_acquire(const proto::AcquireCommand& command, TimePoint current_time) {
   const TunnelIndex index = command.tunnel_index();
-  if (!tunnels_.get_ownership(index).start_acquire(command.epoch())) return;
+  if (!tunnels_.get_ownership(index).start_acquire(command.epoch(), command.is_takeover())) return;
 
   HostedTunnel* tunnel = tunnels_.find_tunnel(index);
   if (tunnel != nullptr && tunnel->uid != command.spec().tunnel_uid()) {
@@ -124,6 +124,7 @@ void TransferDriver::request_records(HostedTunnel& tunnel, TimePoint current_tim
       !poll_round(tunnel.tenures.get_start_round(), tunnel.index)) {
     return;
   }
+  tunnel.collector->apply_failures(failed_owners_);
   request_releases(tunnel, current_time);
   send_claims(tunnel, current_time);
 }
@@ -154,11 +155,18 @@ void TransferDriver::request_releases(HostedTunnel& tunnel, TimePoint current_ti
 void TransferDriver::send_claims(HostedTunnel& tunnel, TimePoint current_time) {
   std::vector<TenureId> lost_tenures;
   for (auto& [tenure, predecessor] : tunnel.collector->get_pending_predecessors()) {
+    if (predecessor.first_request_time &&
+        current_time - *predecessor.first_request_time >= claim_timeout_) {
+      lost_tenures.push_back(tenure);
+      continue;
+    }
     if (!predecessor.tally || current_time < predecessor.next_claim_time) continue;
     if (!predecessor.first_claim_time) predecessor.first_claim_time = current_time;
     const Duration elapsed_time = current_time - *predecessor.first_claim_time;
     const std::vector<NodeAddress> witnesses = predecessor.tally->list_missing_witnesses();
-    if (witnesses.empty() || elapsed_time >= claim_timeout_) {
+    // A takeover cannot replace its SAs, so it gains nothing by giving up.
+    const bool is_takeover = tunnel.ownership.is_takeover();
+    if (witnesses.empty() || (elapsed_time >= claim_timeout_ && !is_takeover)) {
       lost_tenures.push_back(tenure);
       continue;
     }
@@ -167,6 +175,10 @@ void TransferDriver::send_claims(HostedTunnel& tunnel, TimePoint current_time) {
     *claim.mutable_source() = to_proto(predecessor.worker);
     claim.set_tenure(tenure);
     claim.set_claimant(tunnel.tenures.get_id());
+    if (is_takeover) {
+      *claim.mutable_takeover() = takeover_;
+      claim.mutable_takeover()->set_epoch(tunnel.ownership.get_acquired_epoch());
+    }
     for (const NodeAddress& witness : witnesses) {
       claim_outbox_.queue_claim(witness, claim);
       if (elapsed_time < claim_relay_delay) continue;
@@ -178,6 +190,21 @@ void TransferDriver::send_claims(HostedTunnel& tunnel, TimePoint current_time) {
   }
   for (const TenureId tenure : lost_tenures) tunnel.collector->add_record(tenure, {});
   if (!lost_tenures.empty()) advance_registration(tunnel, current_time);
+}
+
+// Only a confirmed acquire asks a rival, so the counters end up where the controllers expect them.
+bool TransferDriver::collect_from_rival(HostedTunnel& tunnel, TimePoint current_time) {
+  if (tunnel.ownership.is_takeover()) return false;
+  while (const auto rival = tunnel.collector->add_next_rival(tunnel.index, current_time)) {
+    if (tunnel.collector->get_pending_predecessors().at(*rival).worker != worker_) {
+      tunnel.release_requests.start_pause(current_time);
+      request_records(tunnel, current_time);
+      return true;
+    }
+    const TenureRecord* record = tunnel.tenures.find_record(*rival);
+    tunnel.collector->add_record(*rival, record != nullptr ? *record : TenureRecord{});
+  }
+  return false;
 }
 
 void TransferDriver::handle_pause(TunnelIndex index, TimePoint current_time) {
@@ -214,6 +241,14 @@ Expected<void, DropReason> TransferDriver::handle_relayed_message(const NodeMess
   ASSIGN_OR_RETURN(const NodeMessage inner, remove_relay_header(message));
   outbox_.add_relay(inner.sender, message.sender);
   return handle_message(inner, current_time);
+}
+
+void TransferDriver::set_address(const proto::NodeDescriptor& node) {
+  *takeover_.mutable_worker() = to_proto(worker_);
+  *takeover_.mutable_incarnation() = node.incarnation();
+  if (std::cmp_less(worker_.index, node.workers_size())) {
+    *takeover_.mutable_ledger_endpoint() = node.workers(static_cast<int>(worker_.index)).ledger();
+  }
 }
 
 void TransferDriver::set_relays(const proto::WitnessSet& witnesses) {
@@ -275,7 +310,13 @@ void TransferDriver::advance_registration(HostedTunnel& tunnel, TimePoint curren
   if (ownership.get_phase() == OwnershipPhase::idle) return;
   if (ownership.get_phase() == OwnershipPhase::collecting) {
     if (!tunnel.collector->get_pending_predecessors().empty()) return;
+    if (collect_from_rival(tunnel, current_time)) return;
     TenureRecord inheritance = tunnel.collector->get_inheritance(tunnel.tenures.get_id());
+    // The copy may be a revoked one, so only a controller can tell whether the SAs are lost.
+    if (ownership.is_takeover() &&
+        (inheritance.lineage == tunnel.tenures.get_id() || inheritance.is_discarded())) {
+      return reporter_.report_tunnel(tunnel);
+    }
     if (!select_session_record(tunnel, inheritance.session.record_id)) return;
     inherit_counters(tunnel, std::move(inheritance));
     ownership.start_registration();

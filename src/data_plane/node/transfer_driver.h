@@ -25,6 +25,10 @@ class TransferDriver {
   // message has the kind transfer_from_relay.
   Expected<void, DropReason> handle_relayed_message(const NodeMessage& message,
                                                     TimePoint current_time);
+  // node is the worker's own.
+  void set_address(const proto::NodeDescriptor& node);
+  // Each acquire, present or later, claims from the witnesses what it needs of that owner.
+  void add_failed_owner(const proto::FailedOwner& failure) { failed_owners_.add_owner(failure); }
   // A request that stays unanswered also goes through each of witnesses.
   void set_relays(const proto::WitnessSet& witnesses);
   // Datagrams that arrived after time may still wait in the link. It holds until run_timers() ends.
@@ -51,6 +55,8 @@ class TransferDriver {
   void request_records(HostedTunnel& tunnel, TimePoint current_time);
   void request_releases(HostedTunnel& tunnel, TimePoint current_time);
   void send_claims(HostedTunnel& tunnel, TimePoint current_time);
+  // Returns false if the tunnel has no rival to collect from.
+  bool collect_from_rival(HostedTunnel& tunnel, TimePoint current_time);
   void handle_response(const proto::ReleaseResponse& response, TimePoint current_time);
   void receive_sa_sets(HostedTunnel& tunnel, const proto::AcquireCommand& command);
   // Returns false while the worker lacks the record.
@@ -83,6 +89,8 @@ class TransferDriver {
   TransferOutbox outbox_;
   TransferOutbox claim_outbox_;
   std::vector<NodeAddress> relays_;
+  proto::Takeover takeover_;  // Without the epoch.
+  FailedOwners failed_owners_;
   std::optional<TimePoint> link_read_time_;
   WaitQueue<TimePoint> timers_;
   WaitQueue<LedgerRound> commit_waiters_;

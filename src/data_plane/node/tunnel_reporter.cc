@@ -58,6 +58,10 @@ void TunnelReporter::scan_tunnels(TimePoint current_time) {
 }
 
 void TunnelReporter::scan_tunnel(HostedTunnel& tunnel) {
+  // A controller confirms or discards it.
+  if (tunnel.ownership.is_takeover() && tunnel.ownership.get_phase() != OwnershipPhase::idle) {
+    batch_.alerts.push_back(make_status(tunnel));
+  }
   if (tunnel.is_acquiring()) return;
   keepalives_.scan_tunnel(tunnel);
   mtu_prober_.scan_tunnel(tunnel);
@@ -88,6 +92,7 @@ proto::TunnelStatus TunnelReporter::make_status(const HostedTunnel& tunnel) cons
   proto::TunnelStatus status =
       make_status(tunnel.index, tunnel.ownership.get_acquired_epoch(), get_tunnel_phase(tunnel));
   status.set_spec_revision(tunnel.settings.revision);
+  status.set_is_takeover(tunnel.ownership.is_takeover());
   if (status.phase() != proto::TUNNEL_PHASE_ACTIVE) {
     status.set_sa_set_version(tunnel.session.get_newest_name().version);
     status.set_missing_record_id(tunnel.session.get_missing_record_id());

@@ -49,6 +49,7 @@ void Worker::handle_directive(const proto::NodeDirective& directive, TimePoint c
   channel_.set_keys(directive);
   load_meter_.set_capacity(CapacityModel::from_node(directive.record().node()));
   frontends_.set_frontends(directive);
+  transfers_.set_address(directive.record().node());
   transfers_.set_relays(directive.record().witness_set());
   ledger_.set_witnesses(directive.revision(), directive.record().witness_set(),
                         directive.record().proposed_witness_set());
@@ -118,6 +119,8 @@ void Worker::handle_control_record(const ReceivedRecord& record, TimePoint curre
                                           current_time);
     case LinkRecordType::probe_request:
       return handle_probe_request(record);
+    case LinkRecordType::failover_message:
+      return handle_failure_poll(record);
     case LinkRecordType::drop_report:
       return handle_drop_report(record);
     case LinkRecordType::mtu_probe_reply:
@@ -130,6 +133,12 @@ void Worker::handle_control_record(const ReceivedRecord& record, TimePoint curre
     default:
       counters_.drops.count_drop(DropReason::unexpected_record);
   }
+}
+
+void Worker::handle_failure_poll(const ReceivedRecord& record) {
+  auto poll = parse_failover_message<proto::FailurePoll>(record);
+  if (!poll) return counters_.drops.count_drop(poll.error());
+  polls_.push_back({record.sender, std::move(*poll)});
 }
 
 // The front end's metrics have these drops, so the worker's do not.

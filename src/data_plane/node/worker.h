@@ -7,6 +7,7 @@
 #include "data_plane/node/node_options.h"
 #include "data_plane/node/rate_limit_sender.h"
 #include "data_plane/node/transfer_driver.h"
+#include "data_plane/packet_io/link/failover_messages.h"
 #include "shared/packet/edge_output.h"
 
 namespace ipsecgw {
@@ -32,6 +33,11 @@ struct LedgerHealth {
   bool operator==(const LedgerHealth&) const = default;
 };
 
+struct ReceivedPoll {
+  LinkMemberId frontend{};
+  proto::FailurePoll poll;
+};
+
 // Sans-I/O and not thread-safe. Output is sent only by run_iteration(). The destructor wipes every
 // key. Its fences go with it, which is safe because nothing answers for its WorkerId afterwards.
 class Worker {
@@ -55,6 +61,12 @@ class Worker {
   void handle_shares(const proto::WorkerShares& shares, TimePoint current_time) {
     tunnels_.get_tenants().set_shares(shares, current_time);
   }
+  void add_failed_owner(const proto::FailedOwner& failure) { transfers_.add_failed_owner(failure); }
+  // Without frontend, it goes to all of them.
+  void send_failure_report(std::optional<LinkMemberId> frontend,
+                           const proto::FailureReport& report) {
+    frontends_.write_failure_report(frontend, report);
+  }
   // Takes link segments and steered datagrams. It writes to no payload.
   void handle_link_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
   void handle_ledger_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
@@ -64,6 +76,7 @@ class Worker {
   [[nodiscard]] TimePoint run_iteration(TimePoint current_time);
 
   [[nodiscard]] StatusBatch take_statuses() { return reporter_.take_statuses(); }
+  [[nodiscard]] std::vector<ReceivedPoll> take_polls() { return std::exchange(polls_, {}); }
   [[nodiscard]] std::optional<proto::WorkerLoad> take_load() { return load_meter_.take_load(); }
   [[nodiscard]] auto take_demand() { return demand_meter_.take_demand(); }
   [[nodiscard]] TrafficBatch take_traffic() { return tunnels_.take_traffic(); }
@@ -82,6 +95,7 @@ class Worker {
   }
   void handle_control_record(const ReceivedRecord& record, TimePoint current_time);
   void handle_mtu_probe_reply(ByteSpan spi);
+  void handle_failure_poll(const ReceivedRecord& record);
   void handle_drop_report(const ReceivedRecord& record);
   void handle_probe_request(const ReceivedRecord& record);
   [[nodiscard]] Expected<void, DropReason> handle_ledger_datagram(const ReceivedDatagram& datagram,
@@ -93,6 +107,7 @@ class Worker {
   LinkPort link_;
   SteeredInput steered_input_;
   std::vector<Packet> relayed_packets_;
+  std::vector<ReceivedPoll> polls_;
   std::unique_ptr<PacketOutput> output_;
   NodeChannel channel_;
   LedgerReplicator ledger_;

@@ -13,6 +13,15 @@ void WorkerHost::stop_owner() {
   context_.counters.ledger_entry_count = 0;
 }
 
+void WorkerHost::add_failed_owner(const proto::FailedOwner& failure) {
+  if (worker_) worker_->add_failed_owner(failure);
+}
+
+void WorkerHost::send_failure_report(std::optional<LinkMemberId> frontend,
+                                     const proto::FailureReport& report) {
+  if (worker_) worker_->send_failure_report(frontend, report);
+}
+
 void WorkerHost::queue_commands(std::shared_ptr<WorkerCommands> commands) {
   command_batches_.push_back(std::move(commands));
 }
@@ -75,7 +84,8 @@ int WorkerHost::run_next_command(TimePoint current_time) {
 void WorkerHost::send_report() {
   WorkerReport report{worker_->get_id(), worker_->get_ledger_health(), worker_->take_statuses(),
                       worker_->take_load(), worker_->take_demand()};
-  if (report.statuses.is_empty() && !report.load && !report.demand &&
+  report.polls = worker_->take_polls();
+  if (report.statuses.is_empty() && report.polls.empty() && !report.load && !report.demand &&
       report.ledger_health == reported_health_) {
     return;
   }

@@ -18,6 +18,7 @@ struct WorkerReport {
   std::optional<proto::WorkerDemand> demand;
   TrafficBatch traffic;
   WorkerTotals totals;
+  std::vector<ReceivedPoll> polls;
 };
 
 struct WorkerCommands {
@@ -60,6 +61,10 @@ class WorkerHost {
   [[nodiscard]] TrafficBatch take_all_traffic() {
     return worker_ ? worker_->take_all_traffic() : TrafficBatch();
   }
+  // As in Worker. Each does nothing without an owner.
+  void add_failed_owner(const proto::FailedOwner& failure);
+  void send_failure_report(std::optional<LinkMemberId> frontend,
+                           const proto::FailureReport& report);
   // commands is not empty.
   void queue_commands(std::shared_ptr<WorkerCommands> commands);
 

@@ -25,9 +25,6 @@ void Forwarder::handle_message(const IncarnationId& controller, ForwarderMessage
       events_.path_checks.emplace_back(controller, std::move(*response));
     }
   }
-  for (const proto::Id128& owner : body.steer_command().failed_owners()) {
-    table_.remove_node(to_owner_id(owner));
-  }
   for (const proto::TunnelTarget& target : body.steer_command().targets()) {
     if (!acknowledge_target(controller, target)) {
       deferred_targets_[target.tunnel_index()] = {controller, target,
@@ -40,6 +37,7 @@ TimePoint Forwarder::finish_iteration(TimePoint current_time) {
   TimePoint probe_deadline = TimePoint::max();
   if (has_been_member_) {
     probe_deadline = node_links_.probe_nodes(table_, current_time);
+    probe_deadline = std::min(probe_deadline, node_links_.poll_nodes(table_, current_time));
     if (is_member_ && !is_ready_ && table_.is_complete()) {
       is_ready_ = node_links_.is_every_node_responsive_or_silent();
     }
@@ -53,6 +51,7 @@ TimePoint Forwarder::finish_iteration(TimePoint current_time) {
     next_status_time_ = current_time + timings_.heartbeat_interval;
     reported_silent_owners_ = node_links_.get_unreachable_owners();
     events_.silent_owners = reported_silent_owners_;
+    events_.failed_owners = table_.list_unconfirmed_failures();
     events_.edge_input = std::exchange(edge_input_, {});
     events_.node_count = node_links_.count_expected_nodes(table_);
     events_.responsive_node_count = is_member_ ? node_links_.count_responsive_nodes() : 0;
@@ -72,6 +71,9 @@ void Forwarder::apply_update(const proto::SteeringUpdate& update, NetworkConfigu
                              TimePoint current_time) {
   for (const Vni vni : table_.apply_update(update, std::move(networks))) {
     packet_router_.remove_network(vni);
+  }
+  for (const proto::Id128& owner : update.removed_owners()) {
+    node_links_.cancel_announcement(to_owner_id(owner));
   }
   is_member_ = update.is_member();
   has_been_member_ |= is_member_;

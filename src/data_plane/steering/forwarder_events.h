@@ -22,6 +22,7 @@ struct ForwarderEvents {
   // Set when a FrontendStatus is due. A front end whose packet thread hangs thus falls silent.
   std::optional<std::set<OwnerId>> silent_owners;
   // Set together with silent_owners.
+  std::vector<OwnerId> failed_owners;  // As in SteeringSubscription.
   EdgeInput edge_input;
   TrafficCount received_count;
   std::size_t node_count = 0;

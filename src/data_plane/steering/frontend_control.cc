@@ -50,7 +50,13 @@ void FrontendControl::handle_message(const Member& sender, const proto::ControlM
 }
 
 void FrontendControl::handle_events(ForwarderEvents events) {
-  if (events.silent_owners) send_status(*events.silent_owners, events.received_count);
+  if (events.silent_owners) {
+    send_status(*events.silent_owners, events.received_count);
+    subscription_.clear_failed_owners();
+    for (const OwnerId& owner : events.failed_owners) {
+      *subscription_.add_failed_owners() = to_proto(owner);
+    }
+  }
   for (auto& [controller, acknowledgement] : events.acknowledgements) {
     proto::ControlMessage message;
     *message.mutable_steer_acknowledgement() = std::move(acknowledgement);

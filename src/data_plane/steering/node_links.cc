@@ -26,6 +26,7 @@ void NodeLinks::handle_node_added(const OwnerId& owner, std::span<const Endpoint
   IPSECGW_CHECK(!workers.empty(), "owner {} has no workers", owner.to_string());
   Node& node = nodes_[owner];
   node.endpoint = workers.front();
+  poller_.add_node(owner);
   if (const auto link = lossy_links_.extract(node.endpoint)) {
     node.loss = link.mapped();
     node.is_loss_confirmed = true;
@@ -50,6 +51,7 @@ void NodeLinks::handle_node_removed(const OwnerId& owner) {
   }
   hosting_node_count_ -= static_cast<int>(node.has_tunnels);
   nodes_.erase(owner);
+  poller_.remove_node(owner);
   unreachable_owners_.erase(owner);
   for (auto* schedule : {&schedule_, &measurement_schedule_}) {
     std::erase_if(*schedule, [&](const ScheduledProbe& probe) { return probe.owner == owner; });
@@ -167,6 +169,26 @@ void NodeLinks::handle_probe_response(const ReceivedRecord& record) {
                          max_extra_passive_round_count);
   probe.first_unanswered_time.reset();
   if (std::exchange(probe.is_silent, false)) update_reachability(owner, node);
+}
+
+Expected<void, DropReason> NodeLinks::handle_failure_report(const ReceivedRecord& record) {
+  ASSIGN_OR_RETURN(auto report, parse_failover_message<proto::FailureReport>(record));
+  failure_reports_.emplace_back(owners_by_worker_.at(record.sender), std::move(report));
+  return {};
+}
+
+TimePoint NodeLinks::poll_nodes(SteeringTable& table, TimePoint current_time) {
+  for (const auto& [sender, report] : std::exchange(failure_reports_, {})) {
+    if (nodes_.contains(sender)) poller_.handle_report(sender, report, current_time);
+  }
+  // The poll goes to the worker that the probes wait for, so a node with a hung one gives no
+  // answer.
+  for (const auto& [owner, poll] : poller_.take_due_polls(current_time)) {
+    const Node& node = nodes_.at(owner);
+    write_failover_message(port_, node.workers[node.probe.worker_index], poll);
+  }
+  for (const OwnerId& owner : poller_.take_failed_owners()) table.fail_node(owner);
+  return poller_.get_deadline();
 }
 
 void NodeLinks::probe_for_loss(const OwnerId& owner, TimePoint current_time) {
@@ -292,6 +314,7 @@ bool NodeLinks::must_defer_loss_report() const {
 
 void NodeLinks::update_reachability(const OwnerId& owner, Node& node) {
   update_loss_report(node);
+  poller_.set_silent(owner, node.probe.is_silent);
   if (node.probe.is_silent || node.loss_report_time) {
     unreachable_owners_.insert(owner);
   } else {

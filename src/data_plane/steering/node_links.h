@@ -7,6 +7,7 @@
 #include <set>
 
 #include "data_plane/packet_io/link/link_port.h"
+#include "data_plane/steering/failure_poller.h"
 #include "data_plane/steering/loss_detector.h"
 #include "data_plane/steering/steering_table.h"
 #include "shared/common/liveness_monitor.h"
@@ -38,6 +39,11 @@ class NodeLinks final : public SteeringTable::Listener {
   [[nodiscard]] TimePoint probe_nodes(const SteeringTable& table, TimePoint current_time);
   void handle_probe_response(const ReceivedRecord& record);
   void handle_loss_probe(const ReceivedRecord& record);
+
+  [[nodiscard]] Expected<void, DropReason> handle_failure_report(const ReceivedRecord& record);
+  // Runs the pre-vote, removes the failed nodes from table, and returns when to call it again.
+  [[nodiscard]] TimePoint poll_nodes(SteeringTable& table, TimePoint current_time);
+  void cancel_announcement(const OwnerId& owner) { poller_.cancel_announcement(owner); }
 
   // Returns the owners with a worker that has not answered for failure_timeout, or with a lossy
   // link.
@@ -110,6 +116,8 @@ class NodeLinks final : public SteeringTable::Listener {
   std::vector<EndMarker> unfenced_markers_;  // They wait for the next one.
   std::size_t mtu_;
   LivenessMonitor liveness_;
+  FailurePoller poller_{liveness_.get_timings()};
+  std::vector<std::pair<OwnerId, proto::FailureReport>> failure_reports_;  // Until poll_nodes().
   absl::flat_hash_map<OwnerId, Node> nodes_;
   absl::flat_hash_map<LinkMemberId, OwnerId> owners_by_worker_;
   std::deque<ScheduledProbe> schedule_;              // One per node, earliest first.

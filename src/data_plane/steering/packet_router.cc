@@ -265,6 +265,8 @@ PacketRouter::Verdict PacketRouter::handle_link_record(const ReceivedRecord& rec
     case LinkRecordType::probe_response:
       node_links_.handle_probe_response(record);
       return {};
+    case LinkRecordType::failover_message:
+      return node_links_.handle_failure_report(record);
     case LinkRecordType::loss_probe:
       node_links_.handle_loss_probe(record);
       return {};

@@ -102,6 +102,10 @@ SteeringTable::Network& SteeringTable::get_or_add_network(Vni vni) {
 
 void SteeringTable::set_node(const proto::SteeringNode& node) {
   const OwnerId owner = to_owner_id(node.owner());
+  if (failed_owners_.contains(owner)) {
+    failed_nodes_[owner].stream_number = stream_number_;
+    return;
+  }
   const auto [entry, is_new] = nodes_.try_emplace(owner);
   entry->second.stream_number = stream_number_;
   entry->second.is_joining_or_draining = node.is_joining_or_draining();
@@ -172,7 +176,23 @@ void SteeringTable::set_target(Tunnel& tunnel, const proto::TunnelTarget& target
   }
 }
 
+void SteeringTable::fail_node(const OwnerId& owner) {
+  failed_owners_.insert(owner);
+  const auto position = nodes_.find(owner);
+  if (position == nodes_.end()) return;
+  const Node node = position->second;
+  remove_node(owner);
+  failed_nodes_[owner] = node;
+}
+
+std::vector<OwnerId> SteeringTable::list_unconfirmed_failures() const {
+  std::vector<OwnerId> owners;
+  for (const auto& [owner, node] : failed_nodes_) owners.push_back(owner);
+  return owners;
+}
+
 void SteeringTable::remove_node(const OwnerId& owner) {
+  failed_nodes_.erase(owner);
   const auto node = nodes_.extract(owner);
   if (!node) return;
   for (WorkerIndex index = 0; index < node.mapped().worker_count; ++index) {
@@ -220,6 +240,7 @@ void SteeringTable::remove_from_owner(const Tunnel& tunnel) {
 
 void SteeringTable::remove_entries_of_earlier_streams() {
   for (const OwnerId& owner : find_stale_keys(nodes_, stream_number_)) remove_node(owner);
+  for (const OwnerId& owner : find_stale_keys(failed_nodes_, stream_number_)) remove_node(owner);
   for (const Vni vni : find_stale_keys(networks_, stream_number_)) remove_network(vni);
   for (const TunnelIndex index : find_stale_keys(tunnels_, stream_number_)) remove_tunnel(index);
 }

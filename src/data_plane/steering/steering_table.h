@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <map>
@@ -44,8 +45,10 @@ class SteeringTable {
   // its network or the target's node.
   [[nodiscard]] bool apply_target(const proto::TunnelTarget& target);
 
-  // Diverts the owner's tunnels to their standbys. Does nothing if the table lacks the owner.
-  void remove_node(const OwnerId& owner);
+  // Diverts the owner's tunnels to their standbys for good, whatever later updates say.
+  void fail_node(const OwnerId& owner);
+  // Returns the owners of fail_node() that the updates still name.
+  [[nodiscard]] std::vector<OwnerId> list_unconfirmed_failures() const;
 
   // Whether any stream has been complete.
   [[nodiscard]] bool is_complete() const { return complete_stream_number_ != 0; }
@@ -109,6 +112,7 @@ class SteeringTable {
   void set_tunnel(const proto::SteeringTunnel& message);
   void set_target(Tunnel& tunnel, const proto::TunnelTarget& target);
 
+  void remove_node(const OwnerId& owner);
   void remove_network(Vni vni);
   void remove_tunnel(TunnelIndex tunnel_index);
   void remove_routes(TunnelIndex tunnel_index, Tunnel& tunnel);
@@ -121,6 +125,8 @@ class SteeringTable {
   std::uint64_t stream_number_ = 0;
   std::uint64_t complete_stream_number_ = 0;
   std::map<OwnerId, Node> nodes_;
+  absl::flat_hash_set<OwnerId> failed_owners_;
+  std::map<OwnerId, Node> failed_nodes_;  // Those that the updates still name.
   // Those with a configuration or a route. Moving them in a rehash would stall the thread.
   absl::node_hash_map<Vni, Network> networks_;
   absl::btree_map<TunnelIndex, Tunnel> tunnels_;

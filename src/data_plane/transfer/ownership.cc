@@ -4,10 +4,11 @@
 
 namespace ipsecgw {
 
-bool Ownership::start_acquire(Epoch epoch) {
+bool Ownership::start_acquire(Epoch epoch, bool is_takeover) {
   if (epoch <= fence_) return false;
   raise_fence(epoch, OwnershipPhase::collecting);
   acquired_epoch_ = epoch;
+  is_takeover_ = is_takeover;
   return true;
 }
 
@@ -30,7 +31,7 @@ void Ownership::release(Epoch epoch) {
 }
 
 bool Ownership::discard(Epoch epoch) {
-  if (epoch <= acquired_epoch_) return false;
+  if (epoch < acquired_epoch_ || (epoch == acquired_epoch_ && !is_takeover_)) return false;
   // A target above epoch may still repeat its request. It needs none of the deleted counters,
   // because it also collects from the target of epoch or from a successor of that worker.
   if (epoch >= fence_) raise_fence(epoch, OwnershipPhase::idle);

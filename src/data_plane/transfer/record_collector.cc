@@ -59,6 +59,35 @@ void RecordCollector::apply_command(const proto::AcquireCommand& command) {
   }
 }
 
+void RecordCollector::apply_failures(const FailedOwners& failed_owners) {
+  for (auto& [tenure, predecessor] : pending_) {
+    if (predecessor.tally) continue;
+    if (const proto::FailedOwner* failure = failed_owners.find_owner(predecessor.worker.owner)) {
+      const auto& sets = failure->witness_sets();
+      predecessor.tally.emplace(std::vector(sets.begin(), sets.end()));
+      predecessor.address.reset();
+    }
+  }
+}
+
+std::optional<TenureId> RecordCollector::add_next_rival(TunnelIndex index, TimePoint current_time) {
+  for (const proto::Takeover& rival : rivals_) {
+    const WorkerId worker = to_worker_id(rival.worker());
+    const TenureId tenure = make_tenure_id(worker, index, rival.epoch());
+    const auto names_rival = [&](const auto& entry) { return entry.second.successor == tenure; };
+    if (pending_.contains(tenure) || records_.contains(tenure) ||
+        std::ranges::none_of(records_, names_rival)) {
+      continue;
+    }
+    pending_[tenure] = {.worker = worker,
+                        .address = NodeAddress{to_incarnation_id(rival.incarnation()),
+                                               to_endpoint(rival.ledger_endpoint())},
+                        .first_request_time = current_time};
+    return tenure;
+  }
+  return std::nullopt;
+}
+
 bool RecordCollector::has_live_predecessor() const {
   return std::ranges::any_of(pending_,
                              [](const auto& entry) { return entry.second.address.has_value(); });
@@ -87,6 +116,7 @@ void RecordCollector::add_claim_response(const IncarnationId& witness,
   std::optional<ClaimTally>& tally = pending->second.tally;
   if (!tally) return;
   tally->add_response(witness, response);
+  if (response.has_rival()) rivals_.push_back(response.rival());
   if (const std::optional<SealedTenure> result = tally->find_result()) {
     add_record(response.tenure(), to_tenure_record(*result));
   } else if (tally->list_missing_witnesses().empty()) {

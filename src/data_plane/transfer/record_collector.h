@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "data_plane/transfer/failed_owners.h"
 #include "data_plane/transfer/tenure_record.h"
 #include "proto/transfer.pb.h"
 #include "shared/common/time.h"
@@ -22,6 +23,8 @@ class RecordCollector {
     TenureRecord partial_record;  // The parts of its release that have arrived.
     std::optional<TimePoint> first_claim_time;
     TimePoint next_claim_time;
+    // Set for a rival. No command names it, so none reports its loss either.
+    std::optional<TimePoint> first_request_time;
   };
 
   // command starts the acquire.
@@ -29,6 +32,11 @@ class RecordCollector {
 
   // Takes the sources and the lineage of any command of the acquire.
   void apply_command(const proto::AcquireCommand& command);
+  // Turns to the witnesses of each pending predecessor that has failed.
+  void apply_failures(const FailedOwners& failed_owners);
+  // A rival is a takeover that has won a claim against this acquire. If a record names one as its
+  // successor, makes it a pending predecessor and returns its tenure.
+  [[nodiscard]] std::optional<TenureId> add_next_rival(TunnelIndex index, TimePoint current_time);
 
   [[nodiscard]] std::map<TenureId, Predecessor>& get_pending_predecessors() { return pending_; }
   [[nodiscard]] bool has_live_predecessor() const;
@@ -46,6 +54,7 @@ class RecordCollector {
   TenureId lineage_ = 0;
   std::map<TenureId, Predecessor> pending_;
   std::map<TenureId, TenureRecord> records_;
+  std::vector<proto::Takeover> rivals_;
 };
 
 }  // namespace ipsecgw

@@ -23,6 +23,11 @@ struct TenureRecord {
     SaCounters counters;
   };
 
+  // The deletion watermark of a record that its worker has discarded.
+  static constexpr std::uint64_t discard_watermark = UINT64_MAX;
+
+  [[nodiscard]] bool is_discarded() const { return deletion_watermark == discard_watermark; }
+
   TenureId successor = 0;  // It is set once, and only that tenure may continue this one.
   // Zero until the record is complete: it then has every SA that its lineage has started, except
   // those at or below deletion_watermark. An incomplete one may have any part of its counters.

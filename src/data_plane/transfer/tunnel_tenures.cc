@@ -1,7 +1,5 @@
 #include "data_plane/transfer/tunnel_tenures.h"
 
-#include <limits>
-
 namespace ipsecgw {
 
 void TunnelTenures::start_tenure(TenureId id, LedgerReplicator& ledger) {
@@ -65,8 +63,7 @@ std::vector<LedgerKey> TunnelTenures::discard_records(LedgerReplicator& ledger) 
   std::vector<LedgerKey> keys;
   for (const auto& [id, record] : std::exchange(records_, {})) {
     // A checkpoint that is being sent may have the tenure's entry and omit those of its SAs.
-    ledger.raise_serial_number(ledger.open_entry({id, 0}),
-                               std::numeric_limits<std::uint64_t>::max());
+    ledger.raise_serial_number(ledger.open_entry({id, 0}), TenureRecord::discard_watermark);
     keys.emplace_back(id, 0);
     keys.emplace_back(id, session_entry_id);
     for (const auto& [sa_id, sa] : record.sas) keys.emplace_back(id, sa_id);

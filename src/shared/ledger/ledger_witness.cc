@@ -115,7 +115,10 @@ std::vector<proto::ClaimResponse> LedgerWitness::handle_claim(const proto::Claim
     }
   }
   SealedEntries& tenure = ledger.sealed_tenures[claim.tenure()];
-  if (tenure.successor == 0) tenure.successor = claim.claimant();
+  if (tenure.successor == 0) {
+    tenure.successor = claim.claimant();
+    tenure.takeover = claim.takeover().SerializeAsString();
+  }
   std::ranges::sort(tenure.entries, {}, [](const Entry* entry) { return entry->record.sa_id; });
 
   header.set_successor(tenure.successor);
@@ -125,6 +128,9 @@ std::vector<proto::ClaimResponse> LedgerWitness::handle_claim(const proto::Claim
   header.set_checkpoint_round(ledger.checkpoint_round);
   header.set_entry_count(static_cast<std::uint32_t>(tenure.entries.size()));
   std::vector<proto::ClaimResponse> parts{header};
+  if (tenure.successor != claim.claimant() && !tenure.takeover.empty()) {
+    parts.front().mutable_rival()->ParseFromString(tenure.takeover);
+  }
   for (const Entry* entry : tenure.entries) {
     if (parts.back().entries_size() == max_entries_per_response) parts.push_back(header);
     proto::LedgerEntry& message = *parts.back().add_entries();

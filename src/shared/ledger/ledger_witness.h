@@ -46,6 +46,10 @@ class LedgerWitness {
   // if it is steady, for steady_timeout.
   [[nodiscard]] const std::vector<OwnerId>& get_silent_owners() const { return silent_owners_; }
   [[nodiscard]] std::vector<OwnerId> get_witnessed_owners() const;
+  [[nodiscard]] bool has_ledger(const OwnerId& owner) const { return ledgers_.contains(owner); }
+  [[nodiscard]] bool is_sealed(const OwnerId& owner) const {
+    return sealed_owners_.contains(owner);
+  }
   // Counts the entries of SAs.
   [[nodiscard]] std::size_t get_entry_count() const;
 
@@ -56,6 +60,7 @@ class LedgerWitness {
   };
   struct SealedEntries {
     TenureId successor = 0;
+    std::string takeover;  // The serialized Takeover of the claim that named successor.
     std::vector<const Entry*> entries;
   };
   struct WorkerLedger {

@@ -32,6 +32,15 @@ proto::SealResponse WitnessHost::seal_ledger(const OwnerId& owner) {
   return response;
 }
 
+std::optional<proto::WitnessVote> WitnessHost::make_vote(const OwnerId& owner) const {
+  if (!witness_.has_ledger(owner)) return std::nullopt;
+  proto::WitnessVote vote;
+  *vote.mutable_owner() = to_proto(owner);
+  vote.set_is_silent(witness_.is_sealed(owner) ||
+                     std::ranges::binary_search(witness_.get_silent_owners(), owner));
+  return vote;
+}
+
 void WitnessHost::handle_datagrams(std::span<const ReceivedDatagram> datagrams,
                                    TimePoint current_time) {
   if (!channel_) {

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "proto/failover.pb.h"
 #include "proto/membership.pb.h"
 #include "shared/ledger/ledger_witness.h"
 #include "shared/ledger/transfer_outbox.h"
@@ -38,10 +39,13 @@ class WitnessHost {
   // Takes the ledger key and the obsolete owners.
   void handle_directive(const proto::NodeDirective& directive);
   [[nodiscard]] proto::SealResponse seal_ledger(const OwnerId& owner);
+  // Returns nullopt unless this process holds a ledger of owner.
+  [[nodiscard]] std::optional<proto::WitnessVote> make_vote(const OwnerId& owner) const;
   // Sends the answers before it returns.
   void handle_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
   [[nodiscard]] TimePoint run_iteration(TimePoint current_time);
 
+  [[nodiscard]] const IncarnationId& get_incarnation() const { return options_.incarnation; }
   [[nodiscard]] std::size_t get_entry_count() const { return witness_.get_entry_count(); }
 
  private:

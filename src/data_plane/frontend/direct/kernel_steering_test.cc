@@ -354,9 +354,11 @@ TEST_F(KernelSteeringTest, DivertsToTheStandbyOfARemovedWorker) {
   const Bytes packet = make_nat_t_packet(make_esp_packet(1));
   EXPECT_EQ(run_program(packet).get_port(), workers_[0].endpoint.port);
 
-  proto::ControlMessage message;
-  *message.mutable_steer_command()->add_failed_owners() = to_proto(workers_[0].id.owner);
-  forwarder_.handle_message(controller_id, message, time_);
+  proto::FailureReport report;
+  *report.add_failed_owners()->mutable_owner() = to_proto(workers_[0].id.owner);
+  write_failover_message(workers_[2].port, frontend_link_id_, report);
+  receive_segments(workers_[2]);
+  finish_iteration();
 
   EXPECT_EQ(run_program(packet).get_port(), workers_[2].endpoint.port);
   receive_nat_t(make_esp_packet(1));

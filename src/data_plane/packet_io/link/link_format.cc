@@ -41,6 +41,7 @@ FieldLayout get_field_layout(LinkRecordType type) {
     case LinkRecordType::echo_request:
     case LinkRecordType::echo_response:
       return FieldLayout::tunnel_and_epoch;
+    case LinkRecordType::failover_message:
     case LinkRecordType::probe_request:
     case LinkRecordType::probe_response:
     case LinkRecordType::loss_probe:

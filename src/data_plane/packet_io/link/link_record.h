@@ -45,6 +45,9 @@ enum class LinkRecordType : std::uint8_t {
   drop_report = 18,
   // To the worker whose probe a device has answered: payload (the SPI, see mtu_probe_format.h).
   mtu_probe_reply = 19,
+
+  // payload: a FailurePoll to a worker, or a FailureReport to a front end.
+  failover_message = 32,
 };
 
 // How a worker receives steered datagrams.
