@@ -18,6 +18,8 @@ inline constexpr std::size_t max_gso_segment_count = 64;
 // An endpoint with this port exchanges ESP as IP protocol 50, without UDP encapsulation.
 inline constexpr std::uint16_t raw_esp_port = 0;
 
+struct FrameBuffer;
+
 struct ReceivedDatagram {
   Endpoint source;
   Endpoint destination;
@@ -28,6 +30,10 @@ struct ReceivedDatagram {
   std::uint8_t ds_field = 0;  // DSCP and ECN. A socket needs UdpSocketOptions::reads_ds_field.
   // Not zero only for a steered datagram that holds a GSO aggregate: the size of its segments.
   std::uint16_t segment_size = 0;
+  // If set, it points to the input's handle of a buffer that holds only this datagram
+  // (frame_port.h). The receiver takes the buffer by setting the handle to null. When the batch
+  // ends, the input frees the buffers whose handles remain.
+  FrameBuffer** buffer_handle = nullptr;
 };
 
 struct OutgoingDatagram {

@@ -3,6 +3,7 @@
 
 #include "shared/common/address.h"
 #include "shared/common/bytes.h"
+#include "shared/packet/frame_port.h"
 
 namespace ipsecgw {
 
@@ -36,11 +37,13 @@ class EdgeOutput {
   // directly follows the previous payload of its GSO run.
   virtual void queue_datagram(const EdgeHeader& header, MutableByteSpan payload,
                               bool has_headroom) = 0;
-  // Hands the queued datagrams to the interfaces. No other method sends. Returns false if a busy
-  // interface has left some queued, for which the caller must call it again soon.
+  // Hands the queued datagrams to the interfaces. Returns false if a busy interface has left some
+  // queued, for which the caller must call it again soon.
   virtual bool flush_datagrams() = 0;
   // Returns false while the machine has no outward link.
   [[nodiscard]] virtual bool is_operational() const { return true; }
+  // Returns null if this output takes only datagrams. The result lives as long as this object.
+  [[nodiscard]] virtual FramePort* get_frame_port() { return nullptr; }
 };
 
 }  // namespace ipsecgw
