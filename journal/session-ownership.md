@@ -42,7 +42,7 @@ They were compared by reasoning. Only the last was built.
 | At `max_sessions`, the newcomer is refused if all others answer | The gateway cannot tell a wanted sign-in from that of a laptop which missed its DELETE. With eviction, the latter ends a session that is in use |
 | Six transmissions in 3 s | With 10% loss each way, the policy's two transmissions in 3 s would take 3.6% of live clients for dead. Six take 0.005% |
 | The probe's clock stops while its datagrams wait, and an unconfirmed IKE_AUTH response is sent with it | Otherwise two simultaneous sign-ins would take each other for dead |
-| A client that misses a probe gets no DELETE | If it was only asleep, a DELETE would keep it from reconnecting |
+| A client that misses a probe gets a DELETE only if the sign-in needed its slot | At first none got one, because it keeps a client that was only asleep from reconnecting. But a displaced client would be refused anyway, and without liveness checks it appeared connected for good |
 | `INITIAL_CONTACT` only starts probes, and only of sessions from the same address | All devices of a user share one identity and send it |
 | An exhausted pool or quota probes 16 sessions of other users, shared by the sign-ins of one second | Probing all would visit every session. In a large pool, dead sessions outside the sample wait for `dpd_timeout` |
 | Leased addresses are also kept as intervals | The former search made one lookup for each address of a full pool |

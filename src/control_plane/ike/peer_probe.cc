@@ -47,7 +47,7 @@ void transmit_probe(Transition& transition, std::span<const Endpoint> other_endp
   }
 }
 
-void drop_unresponsive_sas(Transition& transition) {
+void end_unresponsive_sas(Transition& transition, SaPhase phase) {
   for (IkeSa& sa : transition.state.ike_sas) {
     if (!sa.lifecycle.is_usable()) continue;
     transition.report_event(
@@ -55,7 +55,7 @@ void drop_unresponsive_sas(Transition& transition) {
         fmt::format("{} did not answer the liveness check that another sign-in required",
                     sa.path.remote.to_string()));
     transition.begin_deletion(sa, "the peer is unresponsive");
-    sa.lifecycle.phase = SaPhase::closed;
+    sa.lifecycle.phase = phase;
   }
 }
 

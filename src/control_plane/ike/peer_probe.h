@@ -11,7 +11,8 @@ namespace ipsecgw::ike {
 // Transmits one request of each usable IKE SA, to its path and to other_endpoints.
 void transmit_probe(Transition& transition, std::span<const Endpoint> other_endpoints);
 
-// Removes each usable IKE SA without a DELETE, after which a peer would not reconnect.
-void drop_unresponsive_sas(Transition& transition);
+// Moves each usable IKE SA to phase. `deleting` sends a DELETE, after which a peer does not
+// reconnect, and `closed` sends none.
+void end_unresponsive_sas(Transition& transition, SaPhase phase);
 
 }  // namespace ipsecgw::ike

@@ -176,7 +176,13 @@ Effects Session::probe_peer(const StepContext& context, std::span<const Endpoint
 
 Effects Session::drop_peer(const StepContext& context) {
   Transition transition(state_, context);
-  drop_unresponsive_sas(transition);
+  end_unresponsive_sas(transition, SaPhase::closed);
+  return finish_step(transition);
+}
+
+Effects Session::displace_peer(const StepContext& context) {
+  Transition transition(state_, context);
+  end_unresponsive_sas(transition, SaPhase::deleting);
   return finish_step(transition);
 }
 

@@ -78,6 +78,8 @@ class Session {
   [[nodiscard]] Effects probe_peer(const StepContext& context,
                                    std::span<const Endpoint> other_endpoints);
   [[nodiscard]] Effects drop_peer(const StepContext& context);
+  // As drop_peer(), but the peer gets a DELETE if it returns.
+  [[nodiscard]] Effects displace_peer(const StepContext& context);
   // Call it after a change of the policy. It abandons a handshake that awaits IKE_SA_INIT's
   // response, deletes the children of removed prefixes and requests those of added ones.
   [[nodiscard]] Effects apply_policy(const StepContext& context);

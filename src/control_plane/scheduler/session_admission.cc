@@ -74,7 +74,7 @@ std::optional<Expected<Change>> SessionAdmission::poll_outcome(
     return !is_at_limit && (session->vni() != vni ||
                             (!is_pool_exhausted && !has_requested_address(*session, request)));
   });
-  ProbeResult result = probe_sessions(request, vni, conflicts);
+  ProbeResult result = probe_sessions(request, vni, conflicts, is_at_limit || is_pool_exhausted);
   if (result.client_session != nullptr) {
     return renew_session(request, endpoint, *result.client_session);
   }
@@ -92,7 +92,7 @@ std::optional<Expected<Change>> SessionAdmission::poll_outcome(
   Expected<Change> change = create_session(request, endpoint, selection.addresses);
   if (change && request.is_initial_contact()) probe_restarted_clients(request, *access);
   if (change || selection.addresses.empty() || !is_shortage(change.error())) return change;
-  result = probe_sessions(request, vni, access->sessions);
+  result = probe_sessions(request, vni, access->sessions, /*is_displacing=*/true);
   if (result.client_session != nullptr) {
     return renew_session(request, endpoint, *result.client_session);
   }
@@ -128,12 +128,14 @@ SessionAdmission::AddressSelection SessionAdmission::select_addresses(
 // Only the client that holds a session's keys can answer its probe. If it does so from the address
 // and port of the sign-in, the two are the same device, whatever its NAT has done meanwhile.
 SessionAdmission::ProbeResult SessionAdmission::probe_sessions(
-    const proto::OpenSessionRequest& request, Vni vni, const Sessions& sessions) {
+    const proto::OpenSessionRequest& request, Vni vni, const Sessions& sessions,
+    bool is_displacing) {
   const proto::Endpoint& source = request.handshake().datagram().peer();
   ProbeResult result;
   for (const proto::TunnelRecord* session : sessions) {
     proto::SessionProbe probe;
     probe.set_id(request.session().sign_in_id());
+    probe.set_is_displacing(is_displacing);
     if (session->vni() == vni) *probe.mutable_sign_in_source() = source;
     const std::optional<Endpoint> answer_source = prober_.poll_answer(*session, probe);
     if (!answer_source) result.is_pending = true;
@@ -151,6 +153,7 @@ bool SessionAdmission::probe_pools(const proto::OpenSessionRequest& request,
   const auto interval_index = request.session().start_unix_milliseconds() * 1ms / sample_interval;
   proto::SessionProbe probe;
   probe.set_id(std::mt19937_64(endpoint.uid() + interval_index)());
+  probe.set_is_displacing(true);
   bool is_complete = true;
   for (const IpAddress& address : requested_addresses) {
     for (const AddressLeases::Holder* holder :
@@ -174,7 +177,7 @@ void SessionAdmission::probe_restarted_clients(const proto::OpenSessionRequest& 
     return session->vni() != access.endpoint.vni() || record == nullptr ||
            record->peer().address() != request.handshake().datagram().peer().address();
   });
-  std::ignore = probe_sessions(request, access.endpoint.vni(), sessions);
+  std::ignore = probe_sessions(request, access.endpoint.vni(), sessions, /*is_displacing=*/false);
 }
 
 Expected<Change> SessionAdmission::create_session(const proto::OpenSessionRequest& request,

@@ -55,7 +55,7 @@ class SessionAdmission {
       const proto::OpenSessionRequest& request, const proto::RemoteEndpointRecord& endpoint) const;
   // sessions are the user's own.
   [[nodiscard]] ProbeResult probe_sessions(const proto::OpenSessionRequest& request, Vni vni,
-                                           const Sessions& sessions);
+                                           const Sessions& sessions, bool is_displacing);
   // Returns whether every session of the sample has answered.
   [[nodiscard]] bool probe_pools(const proto::OpenSessionRequest& request,
                                  const proto::RemoteEndpointRecord& endpoint,

@@ -244,6 +244,9 @@ void TunnelSession::queue_probe(const TunnelContext& context) {
           {[sources = probe_->get_sign_in_sources()](auto& session, const auto& step_context) {
             return session.probe_peer(step_context, sources);
           }});
+    case ClientProbe::Action::displace_client:
+      probe_.reset();
+      return queued_steps_.push_back({&ike::Session::displace_peer});
     case ClientProbe::Action::drop_client:
       probe_.reset();
       return queued_steps_.push_back({&ike::Session::drop_peer});

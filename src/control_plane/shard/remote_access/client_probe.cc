@@ -13,6 +13,7 @@ constexpr std::size_t max_request_count = 8;
 }  // namespace
 
 void ClientProbe::add_request(const proto::SessionProbe& request) {
+  is_displacing_ |= request.is_displacing();
   if (probe_ids_.size() == max_request_count || absl::c_linear_search(probe_ids_, request.id())) {
     return;
   }
@@ -26,7 +27,9 @@ void ClientProbe::add_request(const proto::SessionProbe& request) {
 
 ClientProbe::Action ClientProbe::poll_action(TimePoint current_time) {
   if (current_time < deadline_) return Action::none;
-  if (transmission_count_ == max_transmission_count) return Action::drop_client;
+  if (transmission_count_ == max_transmission_count) {
+    return is_displacing_ ? Action::displace_client : Action::drop_client;
+  }
   ++transmission_count_;
   postpone_transmission(current_time);
   return Action::transmit;

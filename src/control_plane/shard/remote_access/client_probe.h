@@ -16,7 +16,7 @@ class ClientProbe {
   static constexpr Duration transmission_interval = 500ms;
   static constexpr unsigned max_transmission_count = 6;
 
-  enum class Action : std::uint8_t { none, transmit, drop_client };
+  enum class Action : std::uint8_t { none, transmit, drop_client, displace_client };
 
   void add_request(const proto::SessionProbe& request);
   // Call it only while no datagram of the session waits. Returns what is due.
@@ -35,6 +35,7 @@ class ClientProbe {
   std::vector<std::uint64_t> probe_ids_;
   std::vector<Endpoint> sign_in_sources_;
   unsigned transmission_count_ = 0;
+  bool is_displacing_ = false;
   TimePoint deadline_;
 };
 

@@ -1,6 +1,5 @@
 // The sessions of remote users, between a real scheduler, real shard hosts and IKE clients.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "control_plane/ike/message.h"
 #include "control_plane/scheduler/admin_client.h"
@@ -276,12 +275,15 @@ TEST_F(SessionLifecycleTest, MaxSessionsRefusesANewClientOnlyWhileAllOthersAnswe
   EXPECT_EQ(oldest_client.get_state(), ClientState::connected);
 }
 
-TEST_F(SessionLifecycleTest, ClientThatWasTakenForDeadGetsNoDelete) {
-  set_max_sessions(1);
+TEST_F(SessionLifecycleTest, ClientThatWasTakenForRestartedGetsNoDelete) {
   TestRemoteClient& sleeping_client = add_client();
   connect_client(sleeping_client);
   sleeping_client.is_offline = true;
-  connect_client(add_client());
+  TestRemoteClient& client = add_client();
+  client.share_nat_with(sleeping_client);
+  const std::string session = connect_client(client);
+  loop.run_for(10s);
+  ASSERT_THAT(list_sessions(), UnorderedElementsAre(session));
 
   sleeping_client.is_offline = false;
   loop.run_for(3min);
@@ -318,7 +320,7 @@ TEST_F(SessionLifecycleTest, SimultaneousSignInsAtTheLimitLeaveOneConnectedClien
   EXPECT_THAT(list_sessions(), SizeIs(1));
 }
 
-TEST_F(SessionLifecycleTest, KnownIssueClientThatMissesAProbeIsNotToldOfItsSessionsEnd) {
+TEST_F(SessionLifecycleTest, DisplacedClientGetsADeleteWhenItReturns) {
   set_max_sessions(1);
   TestRemoteClient& client = add_client();
   connect_client(client);
@@ -329,7 +331,7 @@ TEST_F(SessionLifecycleTest, KnownIssueClientThatMissesAProbeIsNotToldOfItsSessi
   loop.run_for(1min);
 
   ASSERT_THAT(list_sessions(), UnorderedElementsAre(session));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(client.get_state(), ClientState::deleted), "get_state");
+  EXPECT_EQ(client.get_state(), ClientState::deleted);
 }
 
 TEST_F(SessionLifecycleTest, ExhaustedPoolTakesTheAddressOfAnotherUserOnlyIfItsClientIsDead) {
