@@ -23,7 +23,7 @@ A lower limit needs the loss of four probes in two scans. It is measured again a
 A round without any reply changes nothing, and has the same backoff. A limit does not expire, so no packet is lost between rounds.
 
 The first build failed on the relay over IPv4. The front end sent the two equal probes as one GSO message, and they crossed a link that was too small for them.
-With `IP_PMTUDISC_WANT`, the kernel sets DF only if the whole message fits the MTU. So the relay sends each probe alone.
+With `IP_PMTUDISC_WANT`, the kernel sets DF only if the whole message fits the MTU. Batches of ESP lacked DF for the same reason. The relay now sends with `IP_PMTUDISC_DO`, and repeats with `WANT` only what that refuses.
 
 ## Limits
 

@@ -99,7 +99,10 @@ std::size_t UdpSender::send_batch(Socket& socket, std::span<const OutgoingDatagr
   const std::size_t total_count = datagrams.size();
   std::size_t single_count = uses_gso_ ? 0 : datagrams.size();
   while (!datagrams.empty()) {
-    const int mode = datagrams.front().allows_fragmentation ? IP_PMTUDISC_DONT : IP_PMTUDISC_WANT;
+    // WANT sets DF only if a whole message fits the path MTU, which a GSO message rarely does.
+    const int mode = datagrams.front().allows_fragmentation ? IP_PMTUDISC_DONT
+                     : single_count > 0                     ? IP_PMTUDISC_WANT
+                                                            : IP_PMTUDISC_DO;
     if (!ignores_path_mtu_ && std::exchange(socket.discovery_mode, mode) != mode) {
       setsockopt(socket.descriptor, IPPROTO_IP, IP_MTU_DISCOVER, &mode, sizeof(mode));
     }
@@ -110,8 +113,8 @@ std::size_t UdpSender::send_batch(Socket& socket, std::span<const OutgoingDatagr
     const std::size_t handled_count = last_run.data() + last_run.size() - datagrams.data();
     if (sent_count < 0) {
       if (errno == EAGAIN || errno == ENOBUFS) break;
-      if (handled_count > 1) {
-        // The kernel refuses GSO segments above the path MTU, but fragments single datagrams.
+      if (handled_count > 1 || (errno == EMSGSIZE && single_count == 0 && !ignores_path_mtu_)) {
+        // The kernel refuses what is above the path MTU, but with WANT fragments single datagrams.
         single_count = handled_count;
         continue;
       }
@@ -130,7 +133,7 @@ unsigned UdpSender::prepare_messages(std::span<const OutgoingDatagram> datagrams
   std::span free_io_vectors(io_vectors_);
   const bool allows_fragmentation = datagrams.front().allows_fragmentation;
   while (!datagrams.empty() && datagrams.front().allows_fragmentation == allows_fragmentation &&
-         message_count < max_message_count &&
+         message_count < max_message_count && (single_count == 0 || message_count < single_count) &&
          free_io_vectors.size() >= max_io_vectors_per_message) {
     const std::size_t run_length = message_count < single_count ? 1 : get_gso_run_length(datagrams);
     Message& message = messages_[message_count];

@@ -47,7 +47,7 @@ class UdpSender {
 
   std::size_t send_batch(Socket& socket, std::span<const OutgoingDatagram> datagrams);
   // Fills headers_ from the leading datagrams with the same DF, and returns the number of messages.
-  // The first single_count datagrams each get a message of their own.
+  // If single_count is nonzero, it takes at most that many, and each gets a message of its own.
   unsigned prepare_messages(std::span<const OutgoingDatagram> datagrams, std::size_t single_count);
 
   Socket socket_;

@@ -1,10 +1,12 @@
 #include "data_plane/packet_io/udp_socket.h"
 
 #include <gmock/gmock.h>
+#include <netinet/ip.h>
 #include <netinet/udp.h>
 #include <poll.h>
 #include <sys/socket.h>
 
+#include "data_plane/packet_io/testing/private_network.h"
 #include "shared/packet/datagram_queue.h"
 #include "shared/packet/testing/test_packets.h"
 
@@ -102,6 +104,28 @@ TEST_F(UdpSocketTest, SendsARunAsOneMessageOnlyWithGso) {
     EXPECT_EQ(reception.payloads, payloads);
     EXPECT_EQ(reception.batch_count, uses_gso ? 3U : 150U);
   }
+}
+
+TEST_F(UdpSocketTest, SetsDfOnARunAndStillSendsADatagramAboveTheMtu) {
+  const PrivateNetwork network;
+  PrivateNetwork::run_commands("ip link set lo mtu 1500");
+  sender_ = open_socket({loopback_});
+  receiver_ = open_socket({loopback_});
+  const FileDescriptor capture(socket(AF_INET, SOCK_RAW, IPPROTO_UDP));
+  const std::vector<Bytes> payloads = make_payloads({1400, 1400, 1400, 3000, 1400});
+  std::vector<OutgoingDatagram> datagrams;
+  for (const Bytes& payload : payloads) {
+    datagrams.push_back({.destination = receiver_->get_local_endpoint(),
+                         .payload = payload,
+                         .allows_fragmentation = false});
+  }
+
+  sender_->send_batch(datagrams);
+
+  EXPECT_EQ(receive_until(*receiver_, payloads.back()).payloads, payloads);
+  iphdr header{};
+  ASSERT_EQ(recv(capture.get_value(), &header, sizeof(header), MSG_DONTWAIT), sizeof(header));
+  EXPECT_NE(ntohs(header.frag_off) & IP_DF, 0);
 }
 
 TEST_F(UdpSocketTest, ReadsManySmallMessagesInOneBatch) {

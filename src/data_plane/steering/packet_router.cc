@@ -287,9 +287,8 @@ PacketRouter::Verdict PacketRouter::queue_edge_datagram(const ReceivedRecord& re
   if (!edge_) return make_unexpected(DropReason::edge_closed);
   if (record.type == LinkRecordType::vtep_datagram) {
     vtep_datagrams_.push_back(datagram);
-  } else if (record.uses_ike_port || has_non_esp_marker(record.payload)) [[unlikely]] {
-    // An MTU probe leaves alone, because the kernel sets no DF on the segments of a GSO message.
-    (record.uses_ike_port ? edge_->ike : edge_->nat_t).send_batch({&datagram, 1});
+  } else if (record.uses_ike_port) [[unlikely]] {
+    edge_->ike.send_batch({&datagram, 1});
     counters_.sent_to_peers.increment();
   } else if (record.endpoint.port != raw_esp_port) {
     peer_datagrams_.push_back(datagram);
