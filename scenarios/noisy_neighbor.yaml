@@ -3,6 +3,8 @@ description: >-
 duration: 12s
 expect_overload: true
 
+cluster: {data_path: direct}
+
 groups:
   - name: flood
     count: 1

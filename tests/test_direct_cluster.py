@@ -101,7 +101,7 @@ def test_steering_resumes_after_a_stall_although_the_relay_cannot_catch_up(
     frontend = cluster.list_processes()["frontend-1"]
     with contextlib.ExitStack() as stack:
         site = stack.enter_context(namespace.call_function(lambda: LoopbackSite(cluster)))
-        # The relay would filter a flood that exceeds its commitment.
+        # Otherwise the worker could have the front end drop the flood.
         cluster.run_json(f"tunnel update {site.tunnel_name}", committed_rate="50gbit",
                          committed_packet_rate="50M")
         for _ in range(3):

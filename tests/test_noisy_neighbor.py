@@ -81,10 +81,9 @@ def test_unreachable_neighbor_does_not_block_other_tenants(
 @pytest.mark.parametrize("ip_version", [4, 6])
 @pytest.mark.parametrize("side", ["tenant", "peer"])
 def test_kernel_drops_flood_and_spares_other_tenant(
-        tmp_path: Path, resources: contextlib.ExitStack, data_path: str, ip_version: int,
-        side: str) -> None:
+        tmp_path: Path, resources: contextlib.ExitStack, ip_version: int, side: str) -> None:
     site = RoutedSite(tmp_path, resources, ip_version, queue_count=8, frontends=1,
-                      data_path=data_path)
+                      data_path="direct")
     site.connect_peer()
     peer, vtep = add_noisy_tenant(site, site.make_address(VTEP_SUBNET, 2))
     if side == "tenant":
@@ -94,9 +93,8 @@ def test_kernel_drops_flood_and_spares_other_tenant(
         source = peer.socket.getsockname()[0]
         datagram = site.peer.encrypt_packet(FLOOD_PACKET)[:-4]
         destination = (site.make_address(WAN_SUBNET, 1), NAT_T_PORT)
-    if data_path == "direct":
-        with site.block_relay():
-            site.check_round_trip()
+    with site.block_relay():
+        site.check_round_trip()
 
     with contextlib.ExitStack() as floods:
         for _ in range(10):
@@ -104,8 +102,7 @@ def test_kernel_drops_flood_and_spares_other_tenant(
                 run_flood(site.open_socket(source, 0), destination, datagram, math.inf))
         for _ in range(500):
             site.check_round_trip()
-    reason = "worker_rate_limit" if data_path == "direct" else "above_fair_share"
-    series = f'ipsecgw_dropped_packets_total{{reason="{reason}"}}'
+    series = 'ipsecgw_dropped_packets_total{reason="worker_rate_limit"}'
     assert read_frontend_series(site.gateway, site.cluster, series)[0] > 100_000
 
 
@@ -133,10 +130,10 @@ def measure_goodput(site: NamespaceSite) -> float:
 
 
 @pytest.mark.acceptance
-def test_tcp_keeps_committed_rate_beside_flood(tmp_path: Path, data_path: str,
+def test_tcp_keeps_committed_rate_beside_flood(tmp_path: Path,
                                                resources: contextlib.ExitStack) -> None:
     committed_rate, flood_rate, flood_port_count = 100_000_000, 350_000, 8
-    site = NamespaceSite(tmp_path, resources, data_path)
+    site = NamespaceSite(tmp_path, resources, "direct")
     site.stop_captures()
     cluster = site.cluster
     cluster.run_json("tunnel create acme/office", **make_tunnel_options(

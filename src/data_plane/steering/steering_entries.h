@@ -103,7 +103,9 @@ struct TunnelLimits {
   X(unknown_vtep)                         \
   X(no_route)                             \
   X(unknown_tunnel)                       \
+  X(ike_overload)                         \
   X(no_worker)                            \
+  X(above_fair_share)                     \
   X(worker_rate_limit)
 
 #define IPSECGW_DECLARE_VERDICT(name) verdict_##name,

@@ -10,6 +10,7 @@
 #include "data_plane/frontend/direct/steering_interfaces.h"
 #include "data_plane/packet_io/routing/network_interface.h"
 #include "shared/common/log.h"
+#include "shared/common/random.h"
 
 extern "C" const std::uint8_t steering_program_object[];
 extern "C" const std::uint32_t steering_program_object_size;
@@ -23,6 +24,17 @@ constexpr double pool_budget_packet_rate = 4'000'000;
 constexpr double max_budget_packet_rate = 400'000;
 constexpr double budget_bits_per_packet = 8000;
 constexpr int max_retry_count = 1024;
+
+constexpr PacketBudget make_packet_budget(std::int64_t packets_per_second,
+                                          std::int64_t burst_count) {
+  return {std::nano::den / packets_per_second, burst_count};
+}
+
+// The reserve holds a handshake with fragments and EAP. IkeQueue admits at most that of the side.
+constexpr AgentBudgets default_agent_budgets{.reserved = make_packet_budget(20, 40),
+                                             .source = make_packet_budget(20'000, 4096),
+                                             .side = make_packet_budget(80'000, 8192),
+                                             .relayed = make_packet_budget(100'000, 4096)};
 
 template <typename Value>
 Bytes copy_object_bytes(const Value& value) {
@@ -42,8 +54,11 @@ SteeringProgramConfig make_program_config(const FrontendConfig& config,
   SteeringProgramConfig result{
       .link_port = htons(link_endpoint.port),
       .is_link_ipv4 = link_endpoint.address.is_ipv4(),
+      .agent_budgets = default_agent_budgets,
       .sides = {make_side(config.edge.nat_t_endpoint, config.edge.accepts_raw_esp),
                 make_side(config.edge.vxlan_endpoint, /*accepts_raw_esp=*/false)}};
+  result.sides[peer_side_index].ike_port = htons(config.edge.ike_endpoint.port);
+  result.agent_budgets.hash_seed = SecureRandom().generate_integer<std::uint64_t>();
   const ByteSpan address = link_endpoint.address.get_bytes();
   std::memcpy(result.link_address, address.data(), address.size());
   return result;

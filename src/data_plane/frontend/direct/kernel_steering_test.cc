@@ -42,7 +42,8 @@ struct ProgramResult {
 struct SteeringMachine {
   SteeringMachine(LinkMemberId frontend, std::string_view nat_t_endpoint)
       : config{.uses_xdp_steering = true,
-               .edge = {.nat_t_endpoint = make_endpoint(nat_t_endpoint),
+               .edge = {.ike_endpoint = {make_endpoint(nat_t_endpoint).address, 500},
+                        .nat_t_endpoint = make_endpoint(nat_t_endpoint),
                         .vxlan_endpoint = make_endpoint("198.51.100.1:4789"),
                         .accepts_raw_esp = true,
                         .interface_names = {{{"outside0"}, {"lo"}}}}} {
@@ -461,6 +462,170 @@ TEST_F(KernelSteeringTest, MarksAllButCommitmentsBeyondTheBudgetOfAWorker) {
   EXPECT_GE(flood_count, 250);
   EXPECT_LE(flood_count, 270 + 1000 * elapsed_seconds);
   EXPECT_EQ(count_unmarked_packets(make_nat_t_packet(make_esp_packet(1)), 250), 250);
+}
+
+// No budget refills during a test, so each verdict depends only on the packets before it.
+class KernelFloodTest : public KernelSteeringTest {
+ protected:
+  using KernelSteeringTest::KernelSteeringTest;
+
+  static constexpr int reserved_count = 5;
+  static constexpr int source_count = 100;
+  static constexpr int side_count = 300;
+  static constexpr int relayed_count = 50;
+  static constexpr int committed_count = 20;  // Within the burst of each tunnel of add_tunnels().
+
+  void SetUp() override {
+    KernelSteeringTest::SetUp();
+    constexpr std::int64_t interval = Duration(1h).count();
+    const MemoryMapping mapping = steering->get_object().map_array(".data.config").value();
+    SteeringProgramConfig& program_config = mapping.get_values<SteeringProgramConfig>()[0];
+    program_config.agent_budgets = {{interval, reserved_count},
+                                    {interval, source_count},
+                                    {interval, side_count},
+                                    {interval, relayed_count}};
+    program_config.worker_cost = {.nanoseconds_per_packet = interval};
+  }
+
+  // Tunnel 100 + number is in network 100, and has the address of get_host(number).
+  void add_tunnels(int count) {
+    proto::SteeringUpdate update = make_next_update();
+    for (int number = 0; number < count; ++number) {
+      proto::SteeringTunnel& tunnel =
+          add_tunnel(update, make_tunnel_target(100 + number, initial_epoch, workers_[0].id), 100,
+                     fmt::format("10.{}.{}.0/24", 100 + number / 250, number % 250));
+      tunnel.set_committed_packets_per_second(4 * committed_count);
+      tunnel.set_peer_address(to_proto(peer_.address));
+    }
+    apply_update(update);
+  }
+
+  static std::string get_host(int number, int host = 1) {
+    return fmt::format("10.{}.{}.{}:1", 100 + number / 250, number % 250, host);
+  }
+  static Endpoint get_source(int number) {
+    return make_endpoint(fmt::format("198.18.{}.{}:1", number / 250, number % 250));
+  }
+  static Bytes make_ike_packet(const Endpoint& source, const Endpoint& gateway) {
+    return make_datagram_packet(source, gateway, Bytes(100));
+  }
+
+  // Returns how many of them reach the agent's sockets.
+  int count_ignored_packets(ByteSpan packet, int packet_count) const {
+    int ignored_count = 0;
+    while (packet_count-- > 0) ignored_count += run_program(packet).action == Action::ignored;
+    return ignored_count;
+  }
+};
+
+TEST_F(KernelFloodTest, SpoofedSourcesTakeNothingFromALargeGroupOrFromANewPeer) {
+  constexpr int tunnel_count = 1000;
+  add_tunnels(tunnel_count);
+  int unmarked_count = 0;
+  for (int number = 0; number < 4 * tunnel_count; ++number) {
+    const auto [action, output] =
+        run_program(make_datagram_packet(get_source(number), config.edge.nat_t_endpoint,
+                                         make_esp_packet(100 + number % tunnel_count)));
+    ASSERT_EQ(action, Action::steered);
+    unmarked_count += output[link_headers_size + 1] < steered_excess_flag;
+  }
+
+  // A CPU checks the budget of a worker every 32 packets.
+  EXPECT_LE(unmarked_count, 34);
+  for (int number = 0; number < tunnel_count; ++number) {
+    const Bytes packet = make_nat_t_packet(make_esp_packet(100 + number));
+    ASSERT_EQ(count_unmarked_packets(packet, committed_count), committed_count) << number;
+  }
+  EXPECT_EQ(count_ignored_packets(make_ike_packet(get_source(0), config.edge.nat_t_endpoint), 100),
+            100);
+}
+
+TEST_F(KernelFloodTest, FloodOfANetworkToManyDestinationsSparesItsQuietTunnels) {
+  add_tunnels(110);
+  const TimePoint start_time = Clock::now();
+  int unmarked_count = 0;
+  for (int quiet_number = 100; quiet_number < 110; ++quiet_number) {
+    for (int index = 0; index < 1000; ++index) {
+      const std::string destination = get_host(index % 100, 1 + index / 100);
+      unmarked_count +=
+          count_unmarked_packets(make_vxlan_packet(make_tenant_payload(destination)), 1);
+    }
+    const Bytes packet = make_vxlan_packet(make_tenant_payload(get_host(quiet_number)));
+    EXPECT_EQ(count_unmarked_packets(packet, committed_count), committed_count) << quiet_number;
+  }
+  const double seconds = to_seconds(Clock::now() - start_time + rate_burst_duration);
+  EXPECT_LE(unmarked_count, 34 + 100 * (1 + committed_rate_factor * 4 * committed_count * seconds));
+}
+
+TEST_F(KernelFloodTest, EachSourceHasOneBudgetForBothIkePorts) {
+  for (int number = 0; number < 2; ++number) {
+    const auto count_passed = [&](const Endpoint& gateway, int count) {
+      return count_ignored_packets(make_ike_packet(get_source(number), gateway), count);
+    };
+    EXPECT_EQ(count_passed(config.edge.ike_endpoint, 60), 60);
+    EXPECT_EQ(count_passed(config.edge.nat_t_endpoint, 1000), reserved_count + source_count - 60);
+    EXPECT_EQ(count_passed(config.edge.ike_endpoint, 10), 0);
+    EXPECT_EQ(take_kernel_drop(), DropReason::ike_overload);
+  }
+}
+
+TEST_F(KernelFloodTest, IkeFloodFromManySourcesLeavesNewPeersTheirReserve) {
+  constexpr int flood_source_count = 2000;
+  int flood_count = 0;
+  for (int number = 0; number < flood_source_count; ++number) {
+    flood_count +=
+        count_ignored_packets(make_ike_packet(get_source(number), config.edge.nat_t_endpoint), 10);
+  }
+  int served_peer_count = 0;
+  for (int number = flood_source_count; number < flood_source_count + 1000; ++number) {
+    const Bytes packet = make_ike_packet(get_source(number), config.edge.ike_endpoint);
+    served_peer_count += count_ignored_packets(packet, reserved_count) == reserved_count;
+  }
+
+  EXPECT_LE(flood_count, flood_source_count * reserved_count + side_count);
+  EXPECT_GE(served_peer_count, 940);  // 4% of them share one of the 65,536 buckets.
+}
+
+TEST_F(KernelFloodTest, MalformedVxlanTakesNothingFromIke) {
+  int flood_count = 0;
+  for (int number = 0; number < 10; ++number) {
+    const std::string vtep = fmt::format("198.51.100.{}", 10 + number);
+    flood_count += count_ignored_packets(make_vxlan_packet(Bytes(60), vtep), 200);
+  }
+  EXPECT_EQ(flood_count, 10 * reserved_count + side_count);
+  EXPECT_EQ(take_kernel_drop(), DropReason::malformed_vxlan);
+  EXPECT_EQ(count_ignored_packets(make_ike_packet(peer_, config.edge.ike_endpoint), 100), 100);
+}
+
+TEST_F(KernelFloodTest, RelaysOnlyCommitmentsBeyondItsBudgetForLargePackets) {
+  add_tunnels(2);
+  const auto make_large_packet = [&](const Endpoint& source, TunnelIndex index) {
+    return make_datagram_packet(source, config.edge.nat_t_endpoint,
+                                make_esp_packet(index, default_link_mtu));
+  };
+  EXPECT_EQ(count_ignored_packets(make_large_packet(get_source(0), 100), 1000), relayed_count);
+  EXPECT_THAT(read_account_drops(100),
+              ElementsAre(Pair(DropReason::above_fair_share, 1000 - relayed_count)));
+  for (const TunnelIndex index : {100, 101}) {
+    EXPECT_EQ(count_ignored_packets(make_large_packet(peer_, index), committed_count),
+              committed_count);
+  }
+}
+
+class KernelIpv6FloodTest : public KernelFloodTest {
+ protected:
+  KernelIpv6FloodTest() : KernelFloodTest("[2001:db8::1]:4500") {}
+};
+
+TEST_F(KernelIpv6FloodTest, AddressesOfOneSiteShareTheirIkeBudget) {
+  for (int site = 1; site <= 2; ++site) {
+    int ignored_count = 0;
+    for (int index = 0; index < 1000; ++index) {
+      const Endpoint source = make_endpoint(fmt::format("[2001:db8:{0}:{1}::{1}]:1", site, index));
+      ignored_count += count_ignored_packets(make_ike_packet(source, config.edge.ike_endpoint), 1);
+    }
+    EXPECT_EQ(ignored_count, reserved_count + source_count);
+  }
 }
 
 TEST_F(KernelSteeringTest, IsIdleOnlyWhileAMapIsTooSmall) {

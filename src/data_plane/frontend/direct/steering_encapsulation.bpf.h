@@ -10,6 +10,7 @@ struct Frame {
   __u32 ip_size;
   __u32 segment_size;  // Zero unless it is an aggregate.
   __u32 has_udp_checksum;
+  __u32 is_for_ike_port;
 
   __u32 packet_count;
   __u32 wire_size;           // Of the IP packet of one segment.

@@ -13,8 +13,8 @@
 #include <bpf/bpf_endian.h>
 #include <bpf/bpf_helpers.h>
 
+#include "steering_agent_policing.bpf.h"
 #include "steering_encapsulation.bpf.h"
-#include "steering_policing.bpf.h"
 
 enum { loopback_index = 1, max_segment_count = 128 };
 
@@ -49,8 +49,11 @@ static __always_inline int parse_outer_headers(const struct SteeringContext* con
   int side_index = 0;
   for (; side_index < steering_side_count; ++side_index) {
     const struct SteeringSide* side = &config.sides[side_index];
-    if ((protocol == IPPROTO_UDP ? udp->dest == side->port : side->accepts_raw_esp) &&
-        side->is_ipv4 == (__u32)is_ipv4 && is_same_address(side->address, destination) &&
+    frame->is_for_ike_port =
+        protocol == IPPROTO_UDP && side->ike_port != 0 && udp->dest == side->ike_port;
+    if ((protocol == IPPROTO_UDP ? udp->dest == side->port || frame->is_for_ike_port
+                                 : side->accepts_raw_esp) &&
+        side->is_ipv4 == is_ipv4 && is_same_address(side->address, destination) &&
         is_side_interface(side, frame->interface_index)) {
       break;
     }
@@ -187,6 +190,28 @@ static __always_inline enum Outcome count_verdict(struct SteeringCpuState* cpu,
   return outcome_dropped;
 }
 
+// What XDP ignores reaches the tc program, so only that one calls these two.
+static __always_inline enum Outcome police_relayed_packet(struct SteeringCpuState* cpu,
+                                                          const struct Frame* frame,
+                                                          const struct SteeringPacket* packet,
+                                                          struct MeterCharge charge) {
+  return admit_relayed_packet(packet, charge)
+             ? outcome_ignored
+             : count_verdict(cpu, frame, packet, verdict_above_fair_share);
+}
+
+static __always_inline enum Outcome police_control_packet(struct SteeringCpuState* cpu,
+                                                          struct Frame* frame,
+                                                          const struct SteeringPacket* packet,
+                                                          __u32 verdict, __s64 time) {
+  frame->packet_count = frame->segment_size == 0 ? 1 : (packet->size - 1) / frame->segment_size + 1;
+  if (admit_control_packet(packet, frame->is_ipv4, frame->packet_count, time)) return outcome_ignored;
+  if (verdict == verdict_accepted) {
+    verdict = packet->is_from_tenant ? verdict_no_route : verdict_ike_overload;
+  }
+  return count_verdict(cpu, frame, packet, verdict);
+}
+
 static __always_inline enum Outcome forward_packet(const struct SteeringContext* context,
                                                    struct SteeringCpuState* cpu,
                                                    struct Frame* frame,
@@ -197,11 +222,11 @@ static __always_inline enum Outcome forward_packet(const struct SteeringContext*
   if (!worker) return outcome_ignored;
   frame->path = worker->path;
   frame->output_index = worker->interface_index;
+  const struct MeterCharge charge = {time, frame->packet_count, packet->payload_size, ~0ULL};
   if (frame->path <= worker_path_agent || (context->is_xdp && frame->path != worker_path_ethernet) ||
       frame->wire_size + get_encapsulation_size(config.is_link_ipv4) > worker->mtu) {
-    return outcome_ignored;
+    return context->is_xdp ? outcome_ignored : police_relayed_packet(cpu, frame, packet, charge);
   }
-  const struct MeterCharge charge = {time, frame->packet_count, packet->payload_size, ~0ULL};
   verdict = apply_worker_limits(worker, packet, charge);
   if (verdict != verdict_accepted) return count_verdict(cpu, frame, packet, verdict);
   struct LinkCredit* credit = charge_link(worker, packet->worker_slot, charge);
@@ -233,13 +258,23 @@ static __always_inline enum Outcome steer_frame(const struct SteeringContext* co
   struct SteeringCpuState* cpu = bpf_map_lookup_elem(&cpu_states, &cpu_index);
   if (time >= config.lease_expiry_time || !cpu) return outcome_ignored;
 
-  const __u32 verdict = context->is_xdp ? find_xdp_tunnel(context->buffer, &packet)
-                                        : find_tc_tunnel(context->buffer, &packet);
+  __u32 verdict = verdict_accepted;
+  if (!frame->is_for_ike_port) {
+    verdict = context->is_xdp ? find_xdp_tunnel(context->buffer, &packet)
+                              : find_tc_tunnel(context->buffer, &packet);
+  }
   // IKE has tunnel index zero. Keepalives and edge probes have that too, or are malformed.
-  if (packet.may_be_neighbor_request || verdict == verdict_malformed_esp ||
-      verdict == verdict_malformed_vxlan || is_network_relayed(&packet) ||
-      (verdict == verdict_accepted ? packet.tunnel_index == 0 : frame->segment_size != 0)) {
-    return outcome_ignored;
+  const int is_control_packet =
+      packet.may_be_neighbor_request || verdict == verdict_malformed_esp ||
+      verdict == verdict_malformed_vxlan || (verdict == verdict_accepted && packet.tunnel_index == 0);
+  // The later datagrams of a VTEP's aggregate may be other tenants'.
+  const int has_unknown_segments =
+      frame->segment_size != 0 &&
+      (is_control_packet ? packet.is_from_tenant : verdict != verdict_accepted);
+  if (has_unknown_segments || is_network_relayed(&packet)) return outcome_ignored;
+  if (is_control_packet) {
+    return context->is_xdp ? outcome_ignored
+                           : police_control_packet(cpu, frame, &packet, verdict, time);
   }
   frame->packet_count = 1;
   frame->wire_size = frame->ip_size;

@@ -15,8 +15,24 @@ struct SteeringSide {
   struct SteeringAddress address;
   __be16 port;
   __u16 accepts_raw_esp;
-  __u32 is_ipv4;
+  __u16 is_ipv4;
+  __be16 ike_port;                                        // Zero on the tenant side.
   __u32 interface_indexes[max_steering_interface_count];  // Followed by zeros.
+};
+
+// The rate and the depth of a bucket of packets. Its state is the time at which it is full again.
+struct PacketBudget {
+  __s64 nanoseconds_per_packet;
+  __s64 burst_packet_count;
+};
+
+// What the program passes to the agent's sockets, which all tenants share.
+struct AgentBudgets {
+  struct PacketBudget reserved;  // Control packets of each source prefix, whatever others send.
+  struct PacketBudget source;    // Further ones of each source prefix.
+  struct PacketBudget side;      // The sum of those further ones.
+  struct PacketBudget relayed;   // Data of any tunnel. Beyond it, only commitments pass.
+  __u64 hash_seed;
 };
 
 struct SteeringProgramConfig {
@@ -26,6 +42,7 @@ struct SteeringProgramConfig {
   __be16 link_port;
   __u16 is_link_ipv4;
   __u32 has_relayed_networks;
+  struct AgentBudgets agent_budgets;
   struct SteeringSide sides[steering_side_count];
 };
 
