@@ -64,6 +64,18 @@ def test_failure_domain_size_omits_nodes_above_max_nodes(tmp_path: Path) -> None
     assert read_role_file(tmp_path, name, "controller")["pool"]["failure_domain_size"] == 3
 
 
+def test_inventory_has_the_direct_path_unless_it_names_the_relay(tmp_path: Path) -> None:
+    inventory = load_inventory()
+    inventory.pop("data_path", None)
+    inventory["machines"][-1]["data_path"] = "relay"
+
+    generate_files(tmp_path, inventory).check_returncode()
+
+    data_paths = {path.parts[-3]: yaml.safe_load(path.read_text())["data_path"]
+                  for role in ("frontend", "node") for path in tmp_path.rglob(f"{role}.yaml")}
+    assert data_paths == dict.fromkeys(["e1", "e2", "n1", "n2", "n3"], "direct") | {"n4": "relay"}
+
+
 def test_inventory_sets_any_field_for_all_machines_or_for_one(tmp_path: Path) -> None:
     inventory = load_inventory()
     inventory |= {

@@ -31,7 +31,7 @@ class Deployment:
         stack.callback(self._remove_store_data)
         self.namespace = stack.enter_context(contextlib.closing(NetworkNamespace()))
         self.executable = IPSECGW
-        self.inventory_fields: Resource = {"frontend_groups": GROUPS,
+        self.inventory_fields: Resource = {"frontend_groups": GROUPS, "data_path": "relay",
                                            "frontend": {"capacity": FRONTEND_CAPACITY}}
         self.inventory_fields |= {name: value for name, value in default_options.items()
                                   if not name.startswith("frontend_")}

@@ -17,7 +17,9 @@ inline constexpr SettingType<DataPath> data_path_type{
 inline constexpr Setting<DataPath> data_path{
     .path = "data_path",
     .type = data_path_type,
-    .description = "With direct, front ends steer in the kernel and nodes send for themselves",
+    .description =
+        "With direct, front ends steer in the kernel and nodes send for themselves. An inventory's "
+        "default is direct",
     .default_value = DataPath::relay};
 
 inline constexpr Setting<Duration> batch_interval{

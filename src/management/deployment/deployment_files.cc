@@ -20,6 +20,9 @@ using std::filesystem::path;
 // By ProcessRole. The store's block contains etcd's registered ports.
 constexpr std::array<std::uint16_t, 4> first_ports{2378, 7400, 7410, 7420};
 
+// The relay cannot keep commitments in a flood, so an inventory must select it explicitly.
+constexpr std::string_view default_data_path = "direct";
+
 struct PlannedFile {
   path config_path;
   std::string text;
@@ -53,7 +56,7 @@ void set_edge_fields(const InventoryGroup& group, const IpAddress& machine_addre
 
 bool is_direct_node(const InventoryMachine& machine) {
   if (!machine.overrides_by_role.contains(ProcessRole::node)) return false;
-  nlohmann::json file = nlohmann::json::object();
+  nlohmann::json file{{"data_path", default_data_path}};
   for (const auto& fields : machine.overrides_by_role.at(ProcessRole::node))
     file.merge_patch(fields);
   FieldReader reader(std::move(file));
@@ -107,6 +110,8 @@ Expected<PlannedFile> plan_file(const ClusterLayout& cluster, const Inventory& i
   if (role == ProcessRole::frontend) {
     set_edge_fields(machine.frontend_group.value(), machine.address, file);
   }
+  if (role == ProcessRole::frontend || role == ProcessRole::node)
+    file["data_path"] = default_data_path;
   for (const OrderedJson& fields : machine.overrides_by_role.at(role)) file.merge_patch(fields);
   if (role == ProcessRole::controller) set_failure_domain_size(cluster, file);
   ASSIGN_OR_RETURN(plan.text, format_yaml_document(file).map(prepend_checksum));
