@@ -9,6 +9,7 @@
 #include "simulator/prefix_run.h"
 #include "simulator/site_faults.h"
 #include "simulator/store_rollbacks.h"
+#include "simulator/tenant_rate_run.h"
 #include "simulator/workload.h"
 
 namespace ipsecgw::simulator {
@@ -135,6 +136,12 @@ RunResult run_seed(std::uint64_t seed, bool is_verbose) {
     ClusterOptions options = sample_cluster_options(seed, /*is_redundant=*/true);
     options.is_verbose = is_verbose;
     return run_with_lost_network(options);
+  }
+  if (seed % 64 == 19) {
+    ClusterOptions options = sample_cluster_options(seed, /*is_redundant=*/true);
+    options.is_verbose = is_verbose;
+    Simulation simulation(options);
+    return run_tenant_rates(simulation, inject_isolated_fault);
   }
   if (seed % 16 == 2) return run_with_site_fault(seed, is_verbose);
   if (seed % 16 == 10) return run_with_outside_link_fault(seed, is_verbose);

@@ -1,6 +1,7 @@
 #include "simulator/workload.h"
 
 #include "control_plane/scheduler/testing/admin_requests.h"
+#include "simulator/tenant_rate_run.h"
 
 namespace ipsecgw::simulator {
 namespace {
@@ -21,6 +22,7 @@ Workload::Workload(Simulation& simulation, Kind kind)
           &Workload::rekey_ike_sa,  &Workload::replay_esp_packets, &Workload::replay_ike_messages},
       max_interval_(sampler_.sample_log_uniform(150ms, 1500ms)),
       timer_(cluster_.loop) {
+  operations_.push_back(&Workload::change_tenant_rates);
   if (kind == Kind::unrestricted) {
     operations_.push_back(&Workload::restart_peer);
     operations_.push_back(&Workload::rebind_nat);
@@ -67,6 +69,11 @@ TunnelOptions Workload::sample_tunnel_options() {
   if (sampler_.sample_bool(0.3) || kind_ == Kind::fixed_tunnels ||
       std::ranges::count(operations_, &Workload::rebind_nat) != 0) {
     profile.liveness_interval = sampler_.sample_log_uniform(100ms, 5s);
+  }
+  // Most of its traffic then depends on its tenant's rates.
+  if (std::ranges::count(operations_, &Workload::change_tenant_rates) != 0 &&
+      sampler_.sample_bool()) {
+    options.commitment.packets_per_second = 2;
   }
   if (sampler_.sample_bool()) {
     options.wan = {.delay = sampler_.sample_log_uniform(1ms, 40ms),
@@ -147,6 +154,18 @@ void Workload::drain_node() {
   submit_request(make_set_draining({node}, true), [this, undrain_node] {
     cluster_.loop.post_delayed_task(sampler_.sample_log_uniform(10ms, 2s), undrain_node);
   });
+}
+
+// Each peak rate exceeds any tunnel's traffic.
+void Workload::change_tenant_rates() {
+  if (const std::optional<TunnelId> id = sample_tunnel()) {
+    const auto committed_rate = sampler_.sample_value<std::uint64_t>({0, 100'000, 2'000'000});
+    const auto peak_rate = sampler_.sample_value<std::uint64_t>({0, 2'000'000, 50'000'000});
+    cluster_.trace.print_event("workload: the tenant of t{} commits {} with peak_rate={}", *id,
+                               committed_rate, peak_rate);
+    cluster_.trace.count_event("changes of tenants' rates");
+    submit_request(make_tenant_rates_request(*id, committed_rate, peak_rate), [] {});
+  }
 }
 
 void Workload::rekey_child_sa() {

@@ -34,6 +34,7 @@ class Workload {
   void replace_tunnel();
   void move_tunnel();
   void drain_node();
+  void change_tenant_rates();
   void rekey_child_sa();
   void rekey_ike_sa();
   void replay_esp_packets();
