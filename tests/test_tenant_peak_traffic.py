@@ -80,8 +80,6 @@ def move_from_stalled_node(cluster: Cluster, tunnel_name: str, source: str, targ
 
 
 @pytest.mark.acceptance
-@pytest.mark.xfail(reason="see journal/bugs/stall-backdates-a-batch.md",
-                   raises=pytest.fail.Exception, strict=False)
 def test_quiet_tunnel_loses_nothing_in_a_move_from_a_stalled_node(tmp_path: Path) -> None:
     with manage_cluster(tmp_path / "cluster") as cluster:
         cluster.run_json("cluster up", nodes=3, controllers=1, frontends=1, failure_timeout="2s",
