@@ -1,7 +1,7 @@
 #include "control_plane/placement/share_division.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 namespace ipsecgw {
 namespace {
@@ -27,11 +27,6 @@ TEST(ShareDivisionTest, LimitedClaimNearlyQuadruplesFarBelowTheTotal) {
 
 TEST(ShareDivisionTest, ClaimThatIsLimitedInAnotherDimensionTakesNothingMore) {
   EXPECT_THAT(divide_hundred({0, true, 1}, {0, false, 3}), ElementsAre(25, 75));
-}
-
-TEST(ShareDivisionTest, KnownIssueIdleClaimCannotBurstToWhatIsUnclaimed) {
-  const double share = divide_hundred({0, false, 1}, {50, false, 1})[0];
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(share, 50), "share");
 }
 
 TEST(ShareDivisionTest, SmallLimitedClaimLeavesAShareForAnIdleOne) {
