@@ -36,6 +36,7 @@ class PollingThread final : public PacketThread {
  public:
   PollingThread(FileDescriptor task_event, Duration batch_interval, double cpu_limit)
       : task_event_(std::move(task_event)),
+        batch_interval_(batch_interval),
         wake_up_limiter_(batch_interval, wake_up_burst_size),
         descriptors_{{.fd = task_event_.get_value(), .events = POLLIN}} {
     if (cpu_limit < 1) throttle_.emplace(cpu_limit);
@@ -53,6 +54,8 @@ class PollingThread final : public PacketThread {
       descriptors_.pop_back();
     }
   }
+
+  void set_poller(Poller poller) override { poller_ = std::move(poller); }
 
   void start(std::string name, IterationHandler handler) override {
     thread_ = std::thread([this, name = std::move(name), handler = std::move(handler)] {
@@ -95,8 +98,6 @@ class PollingThread final : public PacketThread {
   }
 
  private:
-  enum class InputState : std::uint8_t { empty, drained, backlogged };
-
   struct Input {
     DatagramInput* source;
     BatchHandler handler;
@@ -119,11 +120,14 @@ class PollingThread final : public PacketThread {
       wake_up_limiter_.take_tokens(start_time);
       if (descriptors_.front().revents != 0) run_tasks();
       input_state = read_inputs(start_time);
+      if (poller_) input_state = std::max(input_state, call_poller());
       iteration_start_time_ = start_time;
       deadline = handler(Clock::now());
       empty_iteration_count = input_state == InputState::empty ? empty_iteration_count + 1 : 0;
-      if (empty_iteration_count < max_empty_iteration_count &&
-          wake_up_limiter_.get_available_time() > start_time) {
+      if (poller_) {
+        deadline = std::min(deadline, start_time + advance_poll_interval(input_state));
+      } else if (empty_iteration_count < max_empty_iteration_count &&
+                 wake_up_limiter_.get_available_time() > start_time) {
         deadline = start_time;
       }
       if (throttle_) {
@@ -131,6 +135,21 @@ class PollingThread final : public PacketThread {
             throttle_->charge_cpu_time(read_thread_cpu_time(), Clock::now()));
       }
     }
+  }
+
+  InputState call_poller() {
+    const TimePoint current_time = Clock::now();
+    detect_stall(current_time);
+    const InputState state = poller_(current_time, current_time < poller_discard_deadline_);
+    if (state != InputState::backlogged) poller_discard_deadline_ = {};
+    return state;
+  }
+
+  // Returns the time from the start of this iteration to the next poll.
+  Duration advance_poll_interval(InputState state) {
+    poll_interval_ = state == InputState::empty ? std::min(2 * poll_interval_, max_poll_interval)
+                                                : batch_interval_;
+    return state == InputState::backlogged ? 0s : poll_interval_;
   }
 
   void wait_for_events(TimePoint deadline) {
@@ -161,6 +180,7 @@ class PollingThread final : public PacketThread {
   void detect_stall(TimePoint current_time) {
     if (current_time - std::exchange(progress_time_, current_time) < stall_timeout_) return;
     for (Input& input : inputs_) input.discard_deadline = current_time + max_discard_duration;
+    poller_discard_deadline_ = current_time + max_discard_duration;
   }
 
   InputState read_inputs(TimePoint start_time) {
@@ -196,7 +216,11 @@ class PollingThread final : public PacketThread {
   std::thread thread_;
 
   // Used only by thread_ once it runs.
+  const Duration batch_interval_;
   RateLimiter wake_up_limiter_;
+  Poller poller_;
+  Duration poll_interval_ = max_poll_interval;
+  TimePoint poller_discard_deadline_;
   TimePoint iteration_start_time_;
   TimePoint deferred_wake_up_time_;
   Duration stall_timeout_ = Duration::max();

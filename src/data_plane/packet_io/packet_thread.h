@@ -33,6 +33,14 @@ class PacketThread {
   // Runs timers and flushes output. Returns the next deadline, or TimePoint::max() for none.
   using IterationHandler = std::function<TimePoint(TimePoint current_time)>;
 
+  enum class InputState : std::uint8_t { empty, drained, backlogged };
+  // Reads and handles one batch from devices that cannot wake the thread. With is_stale, it
+  // discards the batch.
+  using Poller = std::function<InputState(TimePoint current_time, bool is_stale)>;
+
+  // While a poller finds nothing, the time between its calls doubles from batch_interval to this.
+  static constexpr Duration max_poll_interval = 1ms;
+
   // The thread uses at most cpu_limit of a core, which is in (0, 1].
   [[nodiscard]] static Expected<std::unique_ptr<PacketThread>> create(
       Duration batch_interval = default_batch_interval, double cpu_limit = 1);
@@ -45,6 +53,9 @@ class PacketThread {
   // Removes the inputs that were added after input, which may then be destroyed. Call it from a
   // task.
   virtual void remove_inputs_after(const DatagramInput& input) = 0;
+
+  // Each iteration calls poller after reading the inputs. Call it before start().
+  virtual void set_poller(Poller poller) = 0;
 
   // Starts the thread, whose first iteration runs at once. name has at most 15 characters.
   virtual void start(std::string name, IterationHandler handler) = 0;

@@ -37,6 +37,8 @@ class FrameWriter {
   // As EdgeOutput::queue_datagram().
   void queue_datagram(const EdgeHeader& header, MutableByteSpan payload, bool has_headroom);
   [[nodiscard]] std::span<const DatagramRun> get_runs() const { return runs_; }
+  // Empties get_runs(), but keeps their memory.
+  void close_runs() { runs_.clear(); }
   void clear_runs();
 
   // Writes the frames of run, with fragments if a datagram exceeds link.mtu. The

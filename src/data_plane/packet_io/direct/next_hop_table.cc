@@ -16,8 +16,10 @@ constexpr Duration unresolved_retry_interval = 1s;
 
 }  // namespace
 
-Expected<NextHopTable> NextHopTable::open(std::function<void()> notify_updates) {
+Expected<NextHopTable> NextHopTable::open(std::function<void()> notify_updates,
+                                          int interface_index) {
   ASSIGN_OR_RETURN(RouteNetlink netlink, RouteNetlink::open(/*reports_changes=*/false));
+  netlink.restrict_routes(interface_index);
   ASSIGN_OR_RETURN(auto resolver, NeighborResolver::open(std::move(notify_updates)));
   return NextHopTable(std::move(netlink), std::move(resolver));
 }
@@ -30,7 +32,8 @@ NextHopTable::NextHopTable(RouteNetlink netlink, std::unique_ptr<NeighborResolve
 bool NextHopTable::apply_updates(TimePoint current_time) {
   current_time_ = current_time;
   query_budget_ = queries_per_batch;
-  if (routes_.size() > max_route_count) {
+  const bool is_full = routes_.size() > max_route_count;
+  if (is_full) {
     routes_.clear();
     next_hops_.clear();
   }
@@ -40,7 +43,7 @@ bool NextHopTable::apply_updates(TimePoint current_time) {
       std::ignore = find_route(destination.fill_host_bits(0, false), destination);
     }
   }
-  if (!resolver_->has_updates()) return false;
+  if (!resolver_->has_updates()) return is_full;
   const NeighborResolver::Updates updates = resolver_->take_updates();
   if (updates.have_routes_changed) ++generation_;
   for (const auto& [key, link] : updates.links) {

@@ -29,8 +29,10 @@ struct CachedRoute {
 // apply_updates(). Not thread-safe.
 class NextHopTable {
  public:
-  // Another thread calls notify_updates when apply_updates() has work to do.
-  [[nodiscard]] static Expected<NextHopTable> open(std::function<void()> notify_updates);
+  // Another thread calls notify_updates when apply_updates() has work to do. With an
+  // interface_index, it uses only routes through that interface.
+  [[nodiscard]] static Expected<NextHopTable> open(std::function<void()> notify_updates,
+                                                   int interface_index = 0);
 
   // Call it before each batch of lookups. Returns whether a route or a link may have changed.
   bool apply_updates(TimePoint current_time);
@@ -43,8 +45,12 @@ class NextHopTable {
   void prefetch_route(const IpAddress& source, const IpAddress& destination) const {
     prefetch_table_entry(routes_, RouteKey{source, destination});
   }
-  // The addresses are of one family. The result is valid until the next call of any method.
+  // The addresses are of one family. The result is valid until apply_updates() returns true.
   [[nodiscard]] CachedRoute& find_route(const IpAddress& source, const IpAddress& destination);
+  // Whether find_route() has deferred the query of route to a later batch.
+  [[nodiscard]] bool is_outdated(const CachedRoute& route) const {
+    return route.generation != generation_;
+  }
 
  private:
   struct RouteKey {
@@ -64,7 +70,7 @@ class NextHopTable {
 
   RouteNetlink netlink_;
   std::unique_ptr<NeighborResolver> resolver_;
-  absl::flat_hash_map<RouteKey, CachedRoute> routes_;
+  absl::node_hash_map<RouteKey, CachedRoute> routes_;
   absl::node_hash_map<NeighborKey, CachedNeighbor> next_hops_;
   std::mt19937 packet_id_generator_;
   std::vector<IpAddress> pinned_destinations_;

@@ -25,6 +25,9 @@ class Request {
   void add_address(std::uint16_t type, const IpAddress& address) {
     mnl_attr_put(message_, type, address.get_bytes().size(), address.get_bytes().data());
   }
+  void add_integer(std::uint16_t type, std::uint32_t value) {
+    mnl_attr_put_u32(message_, type, value);
+  }
   const nlmsghdr& get_message() const { return *message_; }
 
  private:
@@ -101,6 +104,7 @@ void RouteNetlink::query_route(const IpAddress& source, const IpAddress& destina
                                         .rtm_flags = flags});
     request.add_address(RTA_SRC, query_source);
     request.add_address(RTA_DST, destination);
+    if (interface_index_ != 0) request.add_integer(RTA_OIF, interface_index_);
     bool is_done = !source.is_ipv4();
     send_request(request.get_message(),
                  [&](const nlmsghdr& response) { is_done |= handle_route(response); });

@@ -32,6 +32,9 @@ class RouteNetlink {
  public:
   [[nodiscard]] static Expected<RouteNetlink> open(bool reports_changes = true);
 
+  // Later queries consider only the routes through one interface, or all with an index of zero.
+  void restrict_routes(int interface_index) { interface_index_ = interface_index; }
+
   // Returns nullopt unless there is a unicast route that adds no encapsulation. An IPv4 source
   // affects the result only if this machine holds it. The kernel takes no lock for this query.
   [[nodiscard]] std::optional<KernelRoute> find_route(const IpAddress& source,
@@ -63,6 +66,7 @@ class RouteNetlink {
 
   FileDescriptor query_socket_;
   FileDescriptor change_socket_;
+  int interface_index_ = 0;
 };
 
 }  // namespace ipsecgw
