@@ -188,6 +188,7 @@ void ScriptedSite::handle_datagram(const ReceivedDatagram& datagram) {
 }
 
 void ScriptedSite::handle_ike_message(const ike::Path& path, ByteSpan message) {
+  if (ike::parse_later_version_header(message)) return;  // A probe of the path MTU.
   apply_ike_rule(message, /*is_from_gateway=*/true,
                  [this, datagram = ike::Datagram{path, {message.begin(), message.end()}}] {
                    set_clocks();

@@ -27,7 +27,7 @@ Simulation::Simulation(const ClusterOptions& options)
       fleet(cluster),
       replayer(cluster),
       store_monitor_(cluster),
-      transfer_monitor_(cluster, store_monitor_) {
+      transfer_monitor_(cluster) {
   wait_until([this] { return check_membership(cluster); });
 }
 

@@ -3,6 +3,8 @@
 
 #include "simulator/ike_monitor.h"
 #include "simulator/replayer.h"
+#include "simulator/session_monitor.h"
+#include "simulator/store_monitor.h"
 #include "simulator/transfer_monitor.h"
 #include "simulator/tunnel_fleet.h"
 
@@ -35,6 +37,7 @@ class Simulation {
 
   StoreMonitor store_monitor_;
   TransferMonitor transfer_monitor_;
+  SessionMonitor session_monitor_{cluster};
   IkeMonitor ike_monitor_{cluster};
   std::uint64_t step_count_ = 0;
   TimePoint last_step_time_;

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "control_plane/shard/session_committer.h"
 #include "shared/common/proto_conversion.h"
 #include "simulator/availability_monitor.h"
 #include "simulator/simulation.h"
@@ -77,7 +78,7 @@ TEST_F(StandbyTest, StandbyWithAnOldCopyGetsTheKeysAtOnce) {
     if (message.has_tunnel_commands()) message.mutable_tunnel_commands()->clear_standbys();
   });
   fleet.apply_command(0, &peer::SimulatedTunnel::rekey_child_sa);
-  run_for(1s);
+  run_for(1s + 2 * SessionCommitter::copy_timeout);
   keyed_acquire_count = 0;
 
   crash_node(get_placement().worker());

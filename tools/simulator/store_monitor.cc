@@ -1,7 +1,5 @@
 #include "simulator/store_monitor.h"
 
-#include <absl/algorithm/container.h>
-
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw::simulator {
@@ -9,11 +7,10 @@ namespace {
 
 // Returns the lease that a controller needs in order to write key, if this monitor knows of one.
 std::optional<std::uint32_t> find_required_lease(const ClusterState& state, std::string_view key) {
-  for (const std::string* prefix : {&state.placements.get_prefix(), &state.sessions.get_prefix()}) {
-    TunnelIndex index = 0;
-    if (key.starts_with(*prefix) && parse_key(key.substr(prefix->size()), index))
-      return get_shard_index(index);
-  }
+  const std::string& placement_prefix = state.placements.get_prefix();
+  TunnelIndex index = 0;
+  if (key.starts_with(placement_prefix) && parse_key(key.substr(placement_prefix.size()), index))
+    return get_shard_index(index);
   for (const std::string* prefix : {&state.nodes.get_prefix(), &state.frontends.get_prefix(),
                                     &state.scheduler_commits.get_prefix()}) {
     if (key.starts_with(*prefix)) return scheduler_lease_index;
@@ -55,11 +52,6 @@ StoreMonitor::StoreMonitor(Cluster& cluster)
   watch_table(state_.nodes);
   watch_table(state_.placements);
   watch_table(state_.sessions);
-}
-
-std::optional<Epoch> StoreMonitor::find_storage_epoch(SaId sa_id) const {
-  const auto entry = storage_epochs_.find(sa_id);
-  return entry == storage_epochs_.end() ? std::nullopt : std::optional(entry->second);
 }
 
 void StoreMonitor::check_writer(const IncarnationId& writer, const Transaction& transaction) {
@@ -131,16 +123,6 @@ void StoreMonitor::check_change(TunnelIndex index, const proto::SessionRecord& p
   if (current.sa_set_version() < previous.sa_set_version()) {
     trace_.report_violation("SA order", "the SA set of tunnel index {} went from version {} to {}",
                             index, previous.sa_set_version(), current.sa_set_version());
-  }
-  const proto::PlacementRecord* placement = state_.placements.find_record(index);
-  for (const proto::ChildSaSummary& child : current.child_sas()) {
-    const auto is_same_sa = [&](const auto& other) { return other.sa_id() == child.sa_id(); };
-    if (absl::c_any_of(previous.child_sas(), is_same_sa)) continue;
-    if (!storage_epochs_.emplace(child.sa_id(), placement == nullptr ? 0 : placement->epoch())
-             .second) {
-      trace_.report_violation("SA order", "the removed SA {:#x} of tunnel index {} is stored again",
-                              child.sa_id(), index);
-    }
   }
 }
 

@@ -11,9 +11,6 @@ class StoreMonitor {
   // cluster must outlive this object, and its loop must not run afterwards.
   explicit StoreMonitor(Cluster& cluster);
 
-  // Returns the epoch of the tunnel's placement when the SA was first stored, if it ever was.
-  [[nodiscard]] std::optional<Epoch> find_storage_epoch(SaId sa_id) const;
-
  private:
   [[nodiscard]] bool has_rolled_back() const { return store_.has_rolled_back(); }
   template <typename Key, typename Record>
@@ -36,7 +33,6 @@ class StoreMonitor {
   // These outlive the records.
   std::set<OwnerId> failed_owners_;
   std::map<TunnelIndex, Epoch> highest_epochs_;
-  std::map<SaId, Epoch> storage_epochs_;
   std::vector<Subscription> subscriptions_;
 };
 

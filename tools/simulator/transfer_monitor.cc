@@ -19,21 +19,12 @@ std::optional<proto::TransferBatch> parse_transfer_datagram(const ReceivedDatagr
   return batch;
 }
 
-TransferMonitor::TransferMonitor(Cluster& cluster, const StoreMonitor& store_monitor)
-    : cluster_(cluster), store_monitor_(store_monitor) {
+TransferMonitor::TransferMonitor(Cluster& cluster) : cluster_(cluster) {
   cluster.network.add_datagram_observer(std::bind_front(&TransferMonitor::record_releases, this));
   cluster.network.add_message_observer([this](const Member& sender, const Member& /*recipient*/,
                                               const proto::ControlMessage& message) {
     if (cluster_.store.has_rolled_back()) return;
-    for (const auto& command : message.tunnel_commands().acquires()) {
-      check_command(command);
-      record_acquire(command);
-    }
-    for (const auto& command : message.tunnel_commands().standbys()) {
-      check_command(command);
-      copied_versions_[{command.tunnel_index(), command.epoch()}].insert(
-          command.sa_set().version());
-    }
+    for (const auto& command : message.tunnel_commands().acquires()) record_acquire(command);
     for (const auto& status : message.tunnel_statuses().statuses())
       check_status(sender.name, status);
   });
@@ -48,47 +39,19 @@ void TransferMonitor::record_releases(const ReceivedDatagram& datagram) {
   }
 }
 
-void TransferMonitor::check_command(const proto::AcquireCommand& command) {
-  for (const proto::ChildSa& child : command.sa_set().child_sas()) {
-    const SaId sa_id = child.parameters().sa_id();
-    const std::optional<Epoch> storage_epoch = store_monitor_.find_storage_epoch(sa_id);
-    if (!storage_epoch) {
-      cluster_.trace.report_violation("SA installation",
-                                      "SA {:#x} is sent to a node before it is stored", sa_id);
-    } else if (command.epoch() < *storage_epoch) {
-      cluster_.trace.report_violation(
-          "SA installation", "SA {:#x}, stored at epoch {}, is sent to the target of epoch {}",
-          sa_id, *storage_epoch, command.epoch());
-    }
-  }
-}
-
 void TransferMonitor::record_acquire(const proto::AcquireCommand& command) {
   const WorkerId target = to_worker_id(command.worker());
-  Acquire& acquire =
-      acquires_.try_emplace({command.tunnel_index(), command.epoch()}, Acquire{target})
-          .first->second;
-  if (acquire.target != target) {
+  const std::pair key(command.tunnel_index(), command.epoch());
+  if (targets_.try_emplace(key, target).first->second != target) {
     cluster_.trace.report_violation("epoch order", "tunnel index {} has two targets at epoch {}",
                                     command.tunnel_index(), command.epoch());
   }
-  acquire.sa_set_versions.insert(command.sa_set().version());
 }
 
 void TransferMonitor::check_status(const std::string& node_name,
                                    const proto::TunnelStatus& status) {
   if (status.phase() > proto::TUNNEL_PHASE_ACTIVE) return;
   if (status.is_takeover()) cluster_.trace.count_event("standby activations");
-  const std::pair key(status.tunnel_index(), status.epoch());
-  const auto acquire = acquires_.find(key);
-  if (!copied_versions_[key].contains(status.sa_set_version()) &&
-      (acquire == acquires_.end() ||
-       !acquire->second.sa_set_versions.contains(status.sa_set_version()))) {
-    cluster_.trace.report_violation(
-        "SA installation",
-        "{} has SA set version {} of tunnel index {}, which no command of epoch {} named",
-        node_name, status.sa_set_version(), status.tunnel_index(), status.epoch());
-  }
   for (const auto& [epoch, time] :
        release_times_[{to_worker_id(status.worker()), status.tunnel_index()}]) {
     // Within one instant, the status may have been queued before the release.

@@ -144,7 +144,8 @@ void Workload::move_tunnel() {
 
 void Workload::drain_node() {
   const std::string& node = sampler_.sample_element(cluster_.nodes).get_name();
-  if (kind_ == Kind::steady && !draining_nodes_.empty()) return;
+  // P3 needs two undrained nodes.
+  if (kind_ == Kind::steady && (!draining_nodes_.empty() || cluster_.nodes.size() < 3)) return;
   if (!draining_nodes_.insert(node).second) return;
   cluster_.trace.print_event("workload: drain {}", node);
   const Task undrain_node = scope_.bind_callback([this, node] {

@@ -21,6 +21,9 @@ class CommandOutbox {
   void add_discard(const IncarnationId& node, proto::DiscardCommand command) {
     *messages_[node].mutable_tunnel_commands()->add_discards() = std::move(command);
   }
+  void add_record_request(const IncarnationId& node, proto::RecordRequest request) {
+    *messages_[node].mutable_tunnel_commands()->add_record_requests() = std::move(request);
+  }
   void add_steering_target(const IncarnationId& frontend, const proto::TunnelTarget& target) {
     *messages_[frontend].mutable_steer_command()->add_targets() = target;
   }

@@ -105,8 +105,6 @@ proto::WitnessSets list_witness_sets(const proto::NodeRecord& failed_owner) {
 }
 
 bool send_acquire(const TunnelContext& context, AcquireContent content) {
-  IPSECGW_CHECK(context.list_lost_sa_ids().empty(), "tunnel {} has an SA without counters",
-                context.index);
   const proto::PlacementRecord& placement = *context.placement;
   auto command = create_command<proto::AcquireCommand>(
       context.lease, context.index, to_worker_id(placement.worker()), placement.epoch());
@@ -117,16 +115,20 @@ bool send_acquire(const TunnelContext& context, AcquireContent content) {
   if (content.includes_spec) {
     fill_spec(context, context.services.networks, node, *command.mutable_spec());
   }
-  if (content.includes_sa_set) {
-    auto sa_set = decrypt_sa_set(context.services.controller.master_key, context);
-    if (!sa_set) return false;
-    *command.mutable_sa_set() = std::move(*sa_set);
+  command.set_lost_record_id(content.lost_record_id);
+  bool is_readable = true;
+  if (content.other_sa_set != nullptr) {
+    *command.mutable_sa_set() = *content.other_sa_set;
+  } else if (content.includes_sa_set) {
+    OfferedSaSet offer = create_offered_sa_set(context, context.session);
+    *command.mutable_sa_set() = std::move(offer.sa_set);
+    is_readable = offer.is_readable;
   }
   for (const proto::Predecessor& predecessor : placement.predecessors()) {
     fill_counter_source(context, predecessor, *command.add_predecessors());
   }
   context.services.outbox.add_acquire(to_incarnation_id(node.incarnation()), std::move(command));
-  return true;
+  return is_readable;
 }
 
 void send_discard(ShardServices& services, const Lease& lease, TunnelIndex tunnel_index,
@@ -148,9 +150,7 @@ void discard_if_obsolete(ShardServices& services, const Lease& lease,
   }
 }
 
-void send_standby_copy(const TunnelContext& context) {
-  auto sa_set = decrypt_sa_set(context.services.controller.master_key, context);
-  if (!sa_set) return;
+void send_standby_copy(const TunnelContext& context, const proto::SaSet* proposal) {
   const proto::NodeDescriptor& node = *context.find_standby_node();
   auto command = create_command<proto::AcquireCommand>(context.lease, context.index,
                                                        to_worker_id(context.placement->standby()),
@@ -159,7 +159,9 @@ void send_standby_copy(const TunnelContext& context) {
   command.mutable_spec()->set_tunnel_uid(context.tunnel.record.uid());
   fill_spec(context, context.services.networks, node, *command.mutable_spec());
   command.mutable_spec()->set_revision(context.state.get_revision());
-  *command.mutable_sa_set() = std::move(*sa_set);
+  OfferedSaSet offer = create_offered_sa_set(context, context.session);
+  *command.mutable_sa_set() = offer.is_readable ? std::move(offer.sa_set) : proto::SaSet();
+  if (proposal != nullptr) *command.add_proposed_sa_sets() = *proposal;
   proto::CounterSource& predecessor = *command.add_predecessors();
   *predecessor.mutable_worker() = context.placement->worker();
   predecessor.set_epoch(context.placement->epoch());

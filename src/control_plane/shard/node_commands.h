@@ -28,13 +28,13 @@ template <typename Command>
 struct AcquireContent {
   bool includes_spec = false;
   bool includes_sa_set = false;
-  bool is_steered = false;  // Some front end has switched to the target.
+  bool is_steered = false;                     // Some front end has switched to the target.
+  const proto::SaSet* other_sa_set = nullptr;  // Instead of the mirror's.
+  std::uint64_t lost_record_id = 0;
 };
 
-// Sends the placement and content to the placement's target. All of it comes from one revision of
-// the store, so a target never gets an SA that was stored after a later acquire. Requires a
-// placement whose owner is active, and no stored SA whose counters are lost. Returns false, and
-// sends nothing, if content includes an SA set that is unreadable.
+// Sends the placement and content to the placement's target. Requires a placement whose owner is
+// active. Returns false if content includes an unreadable SA set, which it sends as an empty one.
 [[nodiscard]] bool send_acquire(const TunnelContext& context, AcquireContent content);
 
 // Tells worker to discard what it holds of the tunnel for epochs below epoch. Does nothing unless
@@ -47,9 +47,8 @@ void send_discard(ShardServices& services, const Lease& lease, TunnelIndex tunne
 void discard_if_obsolete(ShardServices& services, const Lease& lease,
                          const proto::TunnelStatus& status);
 
-// Sends the spec and the SA set to the placement's standby, whose owner is active. Sends nothing if
-// the SA set is unreadable.
-void send_standby_copy(const TunnelContext& context);
+// Sends the spec, the SA set and proposal to the placement's standby, whose owner is active.
+void send_standby_copy(const TunnelContext& context, const proto::SaSet* proposal = nullptr);
 
 // Tells worker to wipe its standby copy for epoch, if the mirror shows that it is not needed.
 void wipe_copy_if_obsolete(ShardServices& services, const Lease& lease, TunnelIndex tunnel_index,

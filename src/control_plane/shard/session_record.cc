@@ -10,6 +10,8 @@ namespace {
 
 // Above the usual skew between controllers, so that a takeover restores few sessions.
 constexpr Duration max_deadline_error = 1s;
+// Leaves room for the key and the conditions.
+constexpr std::size_t max_record_byte_count = Transaction::max_byte_count - 1000;
 
 std::string encrypt_field(const TunnelContext& context, std::string_view label,
                           ByteSpan plaintext) {
@@ -27,6 +29,25 @@ SecretBytes serialize_sa_set(const proto::SaSet& sa_set) {
   SecretBytes serialized(sa_set.ByteSizeLong());
   sa_set.SerializeToArray(serialized.data(), static_cast<int>(serialized.size()));
   return serialized;
+}
+
+Expected<proto::SaSet> decrypt_record_sa_set(const MasterKey& master_key,
+                                             const TunnelRecords& records,
+                                             const proto::SessionRecord& record) {
+  proto::SaSet sa_set;
+  if (record.sa_set_version() == 0) return sa_set;
+  ASSIGN_OR_RETURN(const SecretBytes plaintext,
+                   decrypt_field(master_key, records, sa_set_label, record.encrypted_sa_set()));
+  if (sa_set.ParseFromArray(plaintext.data(), static_cast<int>(plaintext.size()))) return sa_set;
+  return make_error(ErrorCode::internal, "the stored SA set is malformed");
+}
+
+void attach_record(const TunnelContext& context, const proto::SessionRecord& record,
+                   proto::SaSet& sa_set) {
+  sa_set.set_version(record.sa_set_version());
+  sa_set.set_record_id(record.state_id());
+  sa_set.set_encrypted_record(
+      encrypt_field(context, session_record_label, as_byte_span(record.SerializeAsString())));
 }
 
 const proto::ChildSa* find_child_sa(const proto::SaSet& sa_set, SaId sa_id) {
@@ -59,11 +80,6 @@ proto::SaSet create_sa_set(const TunnelContext& context, const ike::Session& ses
     }
   }
   for (const Spi spi : session.get_pending_inbound_spis()) sa_set.add_pending_inbound_spis(spi);
-
-  sa_set.set_version(stored_set.version());
-  if (serialize_sa_set(sa_set) != serialize_sa_set(stored_set)) {
-    sa_set.set_version(stored_set.version() + 1);
-  }
   return sa_set;
 }
 
@@ -72,13 +88,10 @@ Expected<proto::SaSet> read_replaced_sa_set(const TunnelContext& context,
                                             const ike::Session& session) {
   auto stored_set = decrypt_sa_set(context.services.controller.master_key, context);
   if (stored_set || !session.get_children().empty()) return stored_set;
-  proto::SaSet empty_set;
-  empty_set.set_version(context.session.sa_set_version() + 1);
-  return empty_set;
+  return proto::SaSet();
 }
 
 void summarize_sa_set(const proto::SaSet& sa_set, proto::SessionRecord& record) {
-  record.set_sa_set_version(sa_set.version());
   for (const proto::ChildSa& child : sa_set.child_sas()) {
     if (child.parameters().is_outbound_enabled()) {
       record.set_child_sa_count(record.child_sa_count() + 1);
@@ -129,12 +142,31 @@ void summarize_session(const TunnelContext& context, const ike::Session& session
 }  // namespace
 
 Expected<proto::SaSet> decrypt_sa_set(const MasterKey& master_key, const TunnelRecords& records) {
-  proto::SaSet sa_set;
-  if (records.session.sa_set_version() == 0) return sa_set;
-  ASSIGN_OR_RETURN(const SecretBytes plaintext, decrypt_field(master_key, records, sa_set_label,
-                                                              records.session.encrypted_sa_set()));
-  if (sa_set.ParseFromArray(plaintext.data(), static_cast<int>(plaintext.size()))) return sa_set;
-  return make_error(ErrorCode::internal, "the stored SA set is malformed");
+  return decrypt_record_sa_set(master_key, records, records.session);
+}
+
+Expected<proto::SessionRecord> decrypt_session_record(const MasterKey& master_key,
+                                                      const TunnelRecords& records,
+                                                      std::string_view encrypted) {
+  ASSIGN_OR_RETURN(const SecretBytes plaintext,
+                   decrypt_field(master_key, records, session_record_label, encrypted));
+  proto::SessionRecord record;
+  if (record.ParseFromArray(plaintext.data(), static_cast<int>(plaintext.size()))) return record;
+  return make_error(ErrorCode::internal, "the session record is malformed");
+}
+
+OfferedSaSet create_offered_sa_set(const TunnelContext& context,
+                                   const proto::SessionRecord& record) {
+  auto sa_set = decrypt_record_sa_set(context.services.controller.master_key, context, record);
+  OfferedSaSet offer{.is_readable = sa_set.has_value()};
+  if (sa_set) offer.sa_set = std::move(*sa_set);
+  auto& children = *offer.sa_set.mutable_child_sas();
+  const auto is_lost = [lineage = context.get_lineage()](const proto::ChildSa& child) {
+    return child.parameters().origin().lineage() != lineage;
+  };
+  children.erase(std::remove_if(children.begin(), children.end(), is_lost), children.end());
+  if (record.sa_set_version() != 0) attach_record(context, record, offer.sa_set);
+  return offer;
 }
 
 Expected<ike::Session> decrypt_session(const MasterKey& master_key, const TunnelRecords& records) {
@@ -166,19 +198,21 @@ Revision get_policy_revision(const TunnelRecords& records) {
   return entry == nullptr ? 0 : entry->mod_revision;
 }
 
-Expected<Transaction> create_session_write(const TunnelContext& context,
-                                           const ike::Session& session, std::uint64_t state_id,
-                                           bool has_new_handshake, Revision policy_revision,
-                                           const std::string& frontend_group) {
+Expected<SessionUpdate> create_session_update(const TunnelContext& context,
+                                              const ike::Session& session,
+                                              const SessionMetadata& metadata) {
   ASSIGN_OR_RETURN(const proto::SaSet stored_set, read_replaced_sa_set(context, session));
   const ike::Policy policy = create_ike_policy(context);
-  const proto::SaSet sa_set = create_sa_set(context, session, policy, stored_set);
+  proto::SaSet sa_set = create_sa_set(context, session, policy, stored_set);
 
   proto::SessionRecord record;
-  record.set_state_id(state_id);
-  record.set_policy_revision(policy_revision);
-  record.set_frontend_group(frontend_group);
-  if (!has_new_handshake) record.set_handshake_revision(get_handshake_revision(context));
+  record.set_state_id(metadata.record_id);
+  // The serial numbers of later child SAs are then above those that the session has now.
+  record.set_sa_set_version(
+      std::max(context.get_child_origin().serial_number, metadata.min_version));
+  record.set_policy_revision(metadata.policy_revision);
+  record.set_frontend_group(metadata.frontend_group);
+  record.set_handshake_revision(metadata.handshake_revision);
   record.set_encrypted_state(
       encrypt_field(context, session_state_label, session.serialize_state()));
   record.set_encrypted_sa_set(encrypt_field(context, sa_set_label, serialize_sa_set(sa_set)));
@@ -188,12 +222,12 @@ Expected<Transaction> create_session_write(const TunnelContext& context,
   if (record.child_sa_count() > 0 && !policy.peer_has_one_child)
     summarize_missing_selectors(session.find_missing_selectors(policy), record);
 
-  Transaction transaction = context.create_transaction();
-  context.state.sessions.add_put(transaction, context.index, record);
-  const std::size_t byte_count = get_byte_count(transaction);
-  if (byte_count <= Transaction::max_byte_count) return transaction;
-  return make_error(ErrorCode::resource_exhausted, "it needs {} bytes, above the limit of {}",
-                    byte_count, Transaction::max_byte_count);
+  if (record.ByteSizeLong() > max_record_byte_count) {
+    return make_error(ErrorCode::resource_exhausted, "it needs {} bytes, above the limit of {}",
+                      record.ByteSizeLong(), max_record_byte_count);
+  }
+  attach_record(context, record, sa_set);
+  return SessionUpdate{std::move(record), std::move(sa_set)};
 }
 
 }  // namespace ipsecgw

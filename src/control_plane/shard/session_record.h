@@ -1,4 +1,4 @@
-// Converts between an IKE session and its stored record. Secrets are bound to the tunnel's uid.
+// Converts between an IKE session and its record. Secrets are bound to the tunnel's uid.
 #pragma once
 
 #include "control_plane/ike/session.h"
@@ -14,6 +14,20 @@ namespace ipsecgw {
 [[nodiscard]] Expected<ike::Session> decrypt_session(const MasterKey& master_key,
                                                      const TunnelRecords& records);
 
+// encrypted is the encrypted_record of an SaSet.
+[[nodiscard]] Expected<proto::SessionRecord> decrypt_session_record(const MasterKey& master_key,
+                                                                    const TunnelRecords& records,
+                                                                    std::string_view encrypted);
+
+struct OfferedSaSet {
+  proto::SaSet sa_set;
+  bool is_readable = true;  // Otherwise sa_set has no child SA.
+};
+
+// Returns record as a node gets it, without a parent and without the child SAs of a lost lineage.
+[[nodiscard]] OfferedSaSet create_offered_sa_set(const TunnelContext& context,
+                                                 const proto::SessionRecord& record);
+
 // Returns the time of the stored session's next timeout, or no_deadline.
 [[nodiscard]] TimePoint get_stored_deadline(const TunnelContext& context);
 
@@ -23,10 +37,24 @@ namespace ipsecgw {
 // Returns the latest spec revision that the stored session is known to reflect.
 [[nodiscard]] Revision get_policy_revision(const TunnelRecords& records);
 
-// Returns the transaction that replaces the stored session with session. Fails if it is too large
-// for the store, or if session has a child SA and the stored SA set is unreadable.
-[[nodiscard]] Expected<Transaction> create_session_write(
-    const TunnelContext& context, const ike::Session& session, std::uint64_t state_id,
-    bool has_new_handshake, Revision policy_revision, const std::string& frontend_group);
+// The fields of a SessionRecord that do not follow from the IKE session.
+struct SessionMetadata {
+  std::uint64_t record_id = 0;
+  std::uint64_t min_version = 0;
+  Revision handshake_revision = 0;
+  Revision policy_revision = 0;
+  std::string frontend_group;
+};
+
+struct SessionUpdate {
+  proto::SessionRecord record;
+  proto::SaSet sa_set;  // As a node gets it, without a parent.
+};
+
+// Returns the successor of the mirror's record that holds session. Fails if it is too large for the
+// store, or if session has a child SA and the mirror's SA set is unreadable.
+[[nodiscard]] Expected<SessionUpdate> create_session_update(const TunnelContext& context,
+                                                            const ike::Session& session,
+                                                            const SessionMetadata& metadata);
 
 }  // namespace ipsecgw

@@ -20,7 +20,7 @@ constexpr Duration fan_out_interval = 250us;
 // A standby that has not reported its takeover by then gets the whole acquire.
 constexpr Duration standby_answer_timeout = 200ms;
 
-// The previous holder of a shard may have stored an SA set or spec without installing it, so its
+// The previous holder of a shard may have an unannounced commit or an uninstalled spec, so its
 // successor queries the node of every tunnel, behind all other work. The time depends only on
 // the node, so that the queries of all shards to one node share a message.
 TimePoint get_audit_time(const TunnelRecords& records, TimePoint current_time) {
@@ -79,6 +79,9 @@ class ShardHost::Implementation {
     if (message.has_tunnel_statuses()) {
       for (const auto& status : message.tunnel_statuses().statuses()) handle_status(status);
       for (const auto& status : message.tunnel_statuses().standbys()) handle_standby_status(status);
+      for (const auto& response : message.tunnel_statuses().record_responses()) {
+        handle_record_response(response);
+      }
       services_.outbox.flush_messages();
     } else if (message.has_steer_acknowledgement()) {
       for (const auto& target : message.steer_acknowledgement().targets()) {
@@ -198,7 +201,6 @@ class ShardHost::Implementation {
     discard_if_obsolete(services_, shard->lease, status);
     if (const std::optional<RunningTunnel> tunnel = find_tunnel(status.tunnel_index())) {
       tunnel->lifecycle.handle_status(tunnel->context, status);
-      if (status.has_observed_peer()) answer_peer_report(status.tunnel_index());
     }
     schedule_tunnel(status.tunnel_index());
   }
@@ -207,7 +209,7 @@ class ShardHost::Implementation {
     const TunnelIndex index = status.tunnel_index();
     const std::optional<Shard>& shard = find_shard(index);
     if (!shard) return;
-    if (status.sa_set_version() != 0) {
+    if (status.sa_set_version() != 0 || !status.proposed_record_ids().empty()) {
       wipe_copy_if_obsolete(services_, shard->lease, index, to_worker_id(status.worker()),
                             status.epoch());
     }
@@ -215,19 +217,14 @@ class ShardHost::Implementation {
     if (!tunnel) return;
     const bool needs_keys = tunnel->context.implied_acquire &&
                             status.sa_set_version() != tunnel->context.session.sa_set_version();
-    if (tunnel->lifecycle.get_standby().handle_status(status) || needs_keys) schedule_tunnel(index);
+    if (tunnel->lifecycle.handle_standby_status(status) || needs_keys) schedule_tunnel(index);
   }
 
-  // The answer tells the node that IKE can verify the peer's new address, which needs a write.
-  void answer_peer_report(TunnelIndex index) {
-    if (services_.controller.store.get_diagnosis().is_full) return;
-    services_.controller.store.synchronize_watch(
-        scope_.bind_callback([this, index](bool is_synchronized) {
-          const std::optional<RunningTunnel> tunnel = find_tunnel(index);
-          if (!is_synchronized || !tunnel) return;
-          tunnel->lifecycle.answer_peer_report(tunnel->context);
-          schedule_tunnel(index);
-        }));
+  void handle_record_response(const proto::RecordResponse& response) {
+    const std::optional<RunningTunnel> tunnel = find_tunnel(response.request().tunnel_index());
+    if (!tunnel) return;
+    tunnel->lifecycle.handle_record_response(tunnel->context, response);
+    schedule_tunnel(tunnel->context.index);
   }
 
   void handle_steer_acknowledgement(const IncarnationId& frontend,

@@ -43,7 +43,7 @@ TimePoint TunnelLifecycle::reconcile_records(const TunnelContext& context) {
   report_shared_psk(context, service_->has_shared_psk);
   const TimePoint placement_deadline =
       service_->placement.reconcile_records(context, service_->session.has_held_datagrams());
-  if (service_->placement.take_sa_set_failure()) service_->session.request_write(context);
+  if (service_->placement.take_sa_set_failure()) service_->session.request_commit(context);
   const TimePoint session_deadline = service_->session.reconcile_records(
       context, service_->placement.is_sa_set_installed(context));
   return std::min({standby_deadline, placement_deadline, session_deadline,
@@ -75,8 +75,15 @@ void TunnelLifecycle::handle_status(const TunnelContext& context,
   }
 }
 
-void TunnelLifecycle::answer_peer_report(const TunnelContext& context) {
-  if (!removal_) service_->placement.answer_peer_report(context);
+bool TunnelLifecycle::handle_standby_status(const proto::TunnelStatus& status) {
+  const bool is_copy_lost = standby_.handle_status(status);
+  return (service_ && service_->session.get_committer().handle_standby_status(status)) ||
+         is_copy_lost;
+}
+
+void TunnelLifecycle::handle_record_response(const TunnelContext& context,
+                                             const proto::RecordResponse& response) {
+  if (!removal_) service_->session.get_committer().handle_record_response(context, response);
 }
 
 void TunnelLifecycle::handle_steer_acknowledgement(const IncarnationId& frontend, Epoch epoch) {

@@ -21,14 +21,16 @@ class TunnelLifecycle {
   [[nodiscard]] TimePoint reconcile_records(const TunnelContext& context);
 
   void handle_status(const TunnelContext& context, const proto::TunnelStatus& status);
+  // Returns whether it needs reconcile_records().
+  [[nodiscard]] bool handle_standby_status(const proto::TunnelStatus& status);
+  void handle_record_response(const TunnelContext& context, const proto::RecordResponse& response);
   void handle_steer_acknowledgement(const IncarnationId& frontend, Epoch epoch);
-  void answer_peer_report(const TunnelContext& context);
   void handle_ike_message(const TunnelContext& context, const proto::ShardMessage& message);
   [[nodiscard]] TunnelStandby& get_standby() { return standby_; }
 
  private:
-  // The two communicate only through the stored records, except that the session's datagrams wait
-  // for the placement. The placement waits for the session only to remove SAs without counters.
+  // The two communicate only through the mirror's records, except that the session's commits and
+  // datagrams wait for the placement.
   struct InService {
     TunnelPlacement placement;
     TunnelSession session;

@@ -52,19 +52,6 @@ void TunnelPlacement::handle_steer_acknowledgement(const IncarnationId& frontend
   }
 }
 
-void TunnelPlacement::answer_peer_report(const TunnelContext& context) {
-  // The node reports once a second, and also in its reply to this command.
-  constexpr Duration min_answer_interval = 250ms;
-  if (context.placement == nullptr || !context.placement->is_active() ||
-      !context.state.is_owner_active(to_worker_id(context.placement->worker()).owner) ||
-      !context.list_lost_sa_ids().empty()) {
-    return;
-  }
-  if (context.current_time < progress_.next_answer_time) return;
-  progress_.next_answer_time = context.current_time + min_answer_interval;
-  std::ignore = send_acquire(context, AcquireContent{});
-}
-
 bool TunnelPlacement::is_sa_set_installed(const TunnelRecords& records) const {
   return records.placement != nullptr && records.placement->is_active() &&
          records.placement->epoch() == progress_.epoch &&
@@ -134,8 +121,6 @@ void TunnelPlacement::commit_acquire(const TunnelContext& context, const WorkerI
 }
 
 TimePoint TunnelPlacement::command_target(const TunnelContext& context) {
-  if (!context.list_lost_sa_ids().empty()) return no_deadline;  // The session removes them.
-
   CommandVersion version{
       context.session.sa_set_version(),
       context.services.networks.get_spec_revision(context, context.get_target_node())};

@@ -34,12 +34,10 @@ class TunnelPlacement {
   // Returns false, and ignores status, unless it is from the target of the current acquire.
   bool handle_status(const TunnelContext& context, const proto::TunnelStatus& status);
   void handle_steer_acknowledgement(const IncarnationId& frontend, Epoch epoch);
-  // Sends the active target a command that changes nothing.
-  void answer_peer_report(const TunnelContext& context);
 
-  // Returns true if the stored SA set is active on a node to which the front ends steer.
+  // Returns true if the mirror's SA set is active on a node to which the front ends steer.
   [[nodiscard]] bool is_sa_set_installed(const TunnelRecords& records) const;
-  // Returns true once for each command that was not sent because the stored SA set is unreadable.
+  // Returns true once for each command whose SA set was unreadable.
   [[nodiscard]] bool take_sa_set_failure() { return std::exchange(has_unreadable_sa_set_, false); }
 
  private:
@@ -58,7 +56,6 @@ class TunnelPlacement {
     Epoch epoch = 0;
     WorkerId target;
     TimePoint start_time;
-    TimePoint next_answer_time;
     std::vector<WorkerId> undiscarded_workers;
 
     CommandVersion sent_version;

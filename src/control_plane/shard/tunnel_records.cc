@@ -74,7 +74,9 @@ TenureId TunnelRecords::get_lineage() const {
 }
 
 SaOrigin TunnelRecords::get_child_origin() const {
-  const auto serial_number = static_cast<std::uint64_t>(state.get_revision());
+  // The revision exceeds the serial numbers of a lost record, and stands still without the store.
+  const std::uint64_t serial_number =
+      std::max<std::uint64_t>(state.get_revision(), session.sa_set_version() + 1);
   if (placement != nullptr && !is_target_lost(*this)) return {get_lineage(), serial_number};
   // The next acquire starts a lineage.
   const std::optional<WorkerId> target = choose_target();

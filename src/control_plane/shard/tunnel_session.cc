@@ -19,7 +19,7 @@ bool is_response(const ike::Datagram& datagram) {
   return ike::parse_header(datagram.payload).value().is_response;
 }
 
-std::uint64_t generate_state_id(const TunnelContext& context) {
+std::uint64_t generate_record_id(const TunnelContext& context) {
   return context.services.controller.random.generate_integer<std::uint64_t>();
 }
 
@@ -53,6 +53,7 @@ void TunnelSession::handle_message(const TunnelContext& context,
     return;
   }
   last_ingress_frontend_ = to_incarnation_id(message.datagram().frontend());
+  step->is_message = true;
   queue_step(context, std::move(*step));
 }
 
@@ -113,6 +114,7 @@ Expected<TunnelSession::Step> TunnelSession::create_message_step(
 }
 
 void TunnelSession::handle_status(const TunnelContext& context, const proto::TunnelStatus& status) {
+  committer_.handle_status(context, status);
   if (!status.lost_sa_ids().empty()) {
     min_serial_number_ = status.deletion_watermark() + 1;
     const std::vector<SaId> lost_ids(status.lost_sa_ids().begin(), status.lost_sa_ids().end());
@@ -145,10 +147,12 @@ void TunnelSession::handle_status(const TunnelContext& context, const proto::Tun
 }
 
 TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is_sa_set_installed) {
-  if (unstored_state_id_ == context.session.state_id()) {
-    unstored_state_id_.reset();
-    has_unstored_handshake_ = false;
-  }
+  track_record(context);
+  if (base_record_id_ != context.session.state_id()) return no_deadline;  // A step is running.
+  if (committer_.is_mirror_outdated(context)) return committer_.reconcile_records(context);
+  if (committer_.is_owner_outdated(context)) request_commit(context);
+  const bool may_use_children = is_sa_set_installed && (context.tunnel.record.is_deleted() ||
+                                                        committer_.is_record_confirmed(context));
   queue_lost_child_removal(context);
   queue_distrusted_sa_removal(context);
   queue_policy_change(context);
@@ -166,7 +170,7 @@ TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is
 
   while (true) {
     // Before each step, because the step may put the session ahead of the mirror again.
-    release_datagrams(context, is_sa_set_installed);
+    release_datagrams(context, may_use_children);
     if (unapplied_effects_) {
       apply_effects(context, *std::exchange(unapplied_effects_, std::nullopt));
     } else if (!is_step_running_ && !queued_steps_.empty()) {
@@ -177,17 +181,23 @@ TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is
     }
   }
 
-  const bool is_write_delayed = unstored_state_id_ && context.current_time < next_write_time_;
-  if (unstored_state_id_ && !writer_.is_busy() && !is_write_delayed) store_session(context);
+  const bool is_proposal_delayed =
+      uncommitted_record_id_ && context.current_time < next_proposal_time_;
+  if (uncommitted_record_id_ && committer_.get_proposed_id() == 0 && !is_proposal_delayed) {
+    propose_session(context);
+  }
+  const TimePoint commit_deadline = committer_.reconcile_records(context);
   schedule_handshake(context);
   const bool awaits_grant = (token_request_ && !token_request_->is_granted) ||
                             (timeout_permit_ && !timeout_permit_->is_granted);
   const TimePoint timeout_deadline = awaits_grant ? no_deadline : get_timeout_deadline(context);
-  return std::min({is_write_delayed ? next_write_time_ : timeout_deadline, liveness_.get_deadline(),
+  return std::min({is_proposal_delayed ? next_proposal_time_ : timeout_deadline, commit_deadline,
+                   liveness_.get_deadline(),
                    probe_ && !is_output_delayed() ? probe_->get_deadline() : no_deadline});
 }
 
 void TunnelSession::send_delete_requests(const TunnelContext& context) {
+  track_record(context);
   run_step(context, {&ike::Session::abandon_all_sas});
   for (const ike::Datagram& datagram : unapplied_effects_->datagrams)
     send_datagram(context, datagram);
@@ -232,7 +242,7 @@ void TunnelSession::queue_deletion(const TunnelContext& context) {
 
 void TunnelSession::queue_probe(const TunnelContext& context) {
   if (!probe_) return;
-  if (unstored_state_id_ || !held_datagrams_.empty()) {
+  if (uncommitted_record_id_ || !held_datagrams_.empty()) {
     return probe_->postpone_transmission(context.current_time);
   }
   if (is_step_running_ || !queued_steps_.empty()) return;  // That step may have the answer.
@@ -346,11 +356,11 @@ bool TunnelSession::poll_initiation_token(const TunnelContext& context) {
 }
 
 bool TunnelSession::is_output_delayed() const {
-  return is_step_running_ || unstored_state_id_ || !held_datagrams_.empty();
+  return is_step_running_ || uncommitted_record_id_ || !held_datagrams_.empty();
 }
 
 TimePoint TunnelSession::get_timeout_deadline(const TunnelContext& context) const {
-  // While the store or the node delays a request, the peer must not be declared dead for it.
+  // While a commit or the node delays a request, the peer must not be declared dead for it.
   if (is_output_delayed()) return no_deadline;
   // The request that replaces a lost child names a lineage, which is final only on activation.
   if (context.placement != nullptr && !context.placement->is_active() &&
@@ -364,6 +374,27 @@ TimePoint TunnelSession::get_timeout_deadline(const TunnelContext& context) cons
       session_->get_next_deadline(context.current_time, wall_time).value_or(no_deadline));
 }
 
+void TunnelSession::track_record(const TunnelContext& context) {
+  committer_.track_placement(context);
+  const std::uint64_t record_id = context.session.state_id();
+  if (record_id == base_record_id_) return;
+  const bool is_own_record = record_id != 0 && record_id == committer_.get_proposed_id();
+  if (!is_own_record && is_step_running_) return;  // Its end reconciles the tunnel again.
+  base_record_id_ = record_id;
+  committer_.drop_proposal();
+  if (is_own_record && uncommitted_record_id_ != record_id) return;
+  uncommitted_record_id_.reset();
+  uncommitted_handshake_revision_.reset();
+  if (is_own_record) return uncommitted_message_steps_.clear();
+
+  queued_steps_.splice(queued_steps_.begin(), uncommitted_message_steps_);
+  session_.reset();
+  unapplied_effects_.reset();
+  held_datagrams_.clear();
+  policy_revision_ = 0;
+  frontend_group_.clear();
+}
+
 void TunnelSession::restore_session(const TunnelContext& context) {
   iv_allocator_ = std::make_shared<ike::IvAllocator>(context.services.controller.random);
   auto session = decrypt_session(context.services.controller.master_key, context);
@@ -371,27 +402,34 @@ void TunnelSession::restore_session(const TunnelContext& context) {
     report_discarded_session(context, session.error());
     session = ike::Session::replace_lost_state(
         context.state.sessions.get_condition(context.index).mod_revision);
-    unstored_state_id_ = generate_state_id(context);
+    uncommitted_record_id_ = generate_record_id(context);
     context.services.work_queue.add_ready(context.index);
   }
   session_ = std::make_unique<ike::Session>(std::move(*session));
 }
 
-void TunnelSession::request_write(const TunnelContext& context) {
+void TunnelSession::request_commit(const TunnelContext& context) {
+  track_record(context);
   if (!session_) restore_session(context);
-  if (!unstored_state_id_) unstored_state_id_ = generate_state_id(context);
+  if (!uncommitted_record_id_) uncommitted_record_id_ = generate_record_id(context);
 }
 
-void TunnelSession::store_session(const TunnelContext& context) {
-  auto transaction = create_session_write(context, *session_, *unstored_state_id_,
-                                          has_unstored_handshake_, policy_revision_, sa_group_);
-  if (transaction) {
-    next_write_time_ = context.services.large_write_limiter.charge_write(
-        context.tunnel.record.tenant(), get_byte_count(*transaction), context.current_time);
-    return writer_.commit_transaction(context, std::move(*transaction));
+void TunnelSession::propose_session(const TunnelContext& context) {
+  Expected<SessionUpdate> update = create_session_update(
+      context, *session_,
+      {.record_id = *uncommitted_record_id_,
+       .min_version = std::max(committer_.get_owner_version() + 1, min_serial_number_),
+       .handshake_revision =
+           uncommitted_handshake_revision_.value_or(get_handshake_revision(context)),
+       .policy_revision = policy_revision_,
+       .frontend_group = sa_group_});
+  if (update) {
+    next_proposal_time_ = context.services.large_write_limiter.charge_write(
+        context.tunnel.record.tenant(), update->record.ByteSizeLong(), context.current_time);
+    return committer_.propose_record(std::move(update->record), std::move(update->sa_set));
   }
   if (is_step_running_) return;  // Its end reconciles the tunnel again.
-  report_discarded_session(context, transaction.error());
+  report_discarded_session(context, update.error());
   held_datagrams_.clear();
   queued_steps_.push_front({&ike::Session::delete_all_sas});
   context.services.work_queue.add_ready(context.index);
@@ -399,10 +437,16 @@ void TunnelSession::store_session(const TunnelContext& context) {
 
 void TunnelSession::run_step(const TunnelContext& context, Step step) {
   if (!session_) restore_session(context);
+  if (step.is_message) {
+    if (uncommitted_message_steps_.size() == max_backlog_size)
+      uncommitted_message_steps_.pop_front();
+    uncommitted_message_steps_.push_back(step);
+  }
   is_response_optional_ = context.tunnel.record.peer_address().empty() && session_->is_connecting();
   if (step.sa_init_revision) {
+    sa_init_revision_ = *step.sa_init_revision;
     step.policy->may_be_abandoned =
-        has_unstored_handshake_ || *step.sa_init_revision < get_handshake_revision(context);
+        uncommitted_handshake_revision_ || *step.sa_init_revision < get_handshake_revision(context);
   }
   ControllerContext& controller = context.services.controller;
   SaOrigin child_origin = context.get_child_origin();
@@ -456,7 +500,8 @@ void TunnelSession::apply_effects(const TunnelContext& context, ike::Effects eff
       ++refusal_count_;
     }
     if (event.kind == ike::EventKind::ike_sa_established) {
-      has_unstored_handshake_ = true;
+      uncommitted_handshake_revision_ =
+          std::max(context.state.get_revision(), sa_init_revision_) + 1;
       initiation_.reset_backoff();
       const std::optional<ike::Path> path = session_->get_path();
       if (event.initiator == ike::Side::local && path) {
@@ -468,7 +513,8 @@ void TunnelSession::apply_effects(const TunnelContext& context, ike::Effects eff
     std::exchange(probe_, nullptr)->report_answer(context, *effects.response_source);
   }
   if (effects.has_new_peer_request) liveness_.record_peer_request(context.current_time);
-  if (effects.must_store) unstored_state_id_ = generate_state_id(context);
+  if (effects.must_store) uncommitted_record_id_ = generate_record_id(context);
+  if (!uncommitted_record_id_) uncommitted_message_steps_.clear();
   for (ike::Datagram& datagram : effects.datagrams) {
     const auto held = absl::c_find_if(held_datagrams_, [&](const HeldDatagram& other) {
       return other.datagram.payload == datagram.payload;
@@ -480,14 +526,14 @@ void TunnelSession::apply_effects(const TunnelContext& context, ike::Effects eff
       held_datagrams_.push_back({std::move(datagram), effects.must_install, {path}});
     } else {
       // It repeats a datagram that has left, or answers a liveness check. Holding it behind a later
-      // change would make the peer drop a working tunnel while the store is unavailable.
+      // change would make the peer drop a working tunnel while its node is unavailable.
       send_datagram(context, datagram);
     }
   }
 }
 
 void TunnelSession::release_datagrams(const TunnelContext& context, bool is_sa_set_installed) {
-  if (unstored_state_id_) return;
+  if (uncommitted_record_id_) return;
   for (HeldDatagram& held : std::exchange(held_datagrams_, {})) {
     if (held.must_install && !is_sa_set_installed) {
       held_datagrams_.push_back(std::move(held));

@@ -8,16 +8,16 @@
 
 #include "control_plane/ike/session.h"
 #include "control_plane/shard/liveness_schedule.h"
-#include "control_plane/shard/record_writer.h"
 #include "control_plane/shard/remote_access/client_probe.h"
+#include "control_plane/shard/session_committer.h"
 #include "control_plane/shard/tunnel_context.h"
 #include "control_plane/shard/tunnel_initiation.h"
 
 namespace ipsecgw {
 
-// The session in memory runs ahead of the stored one, and its datagrams are held until the mirror
-// has caught up. Under one lease nobody else writes the record, so the session is never rolled
-// back: a write that conflicts or has an unknown outcome is repeated with the latest state.
+// The session in memory runs ahead of the committed record, and its datagrams are held until the
+// mirror has caught up. If the mirror gets any other record, another controller's commit has won.
+// The session is then restored from that record, and handles the uncommitted messages again.
 class TunnelSession {
  public:
   // Input is dropped while this many steps and datagrams wait. Its sender repeats it.
@@ -27,10 +27,11 @@ class TunnelSession {
   // Each queues steps for reconcile_records().
   void handle_message(const TunnelContext& context, const proto::ShardMessage& message);
   void handle_status(const TunnelContext& context, const proto::TunnelStatus& status);
-  // Makes reconcile_records() store the session, which also replaces an unreadable record.
-  void request_write(const TunnelContext& context);
+  // Makes reconcile_records() commit the session, which also replaces an unreadable record.
+  void request_commit(const TunnelContext& context);
+  [[nodiscard]] SessionCommitter& get_committer() { return committer_; }
 
-  // Runs the queued steps and the timeout, stores the result, and sends the datagrams that may
+  // Runs the queued steps and the timeout, commits the result, and sends the datagrams that may
   // leave. If the tunnel is deleted, it deletes the IKE SAs. Returns the time of the next timeout.
   [[nodiscard]] TimePoint reconcile_records(const TunnelContext& context, bool is_sa_set_installed);
   [[nodiscard]] bool has_held_datagrams() const { return !held_datagrams_.empty(); }
@@ -46,6 +47,7 @@ class TunnelSession {
     std::optional<ike::Policy> policy;         // The default is create_ike_policy().
     std::optional<Revision> sa_init_revision;  // Set, with policy, if it accepts a handshake.
     bool is_fragment = false;
+    bool is_message = false;               // From the peer.
     std::optional<SaOrigin> child_origin;  // The default is that of the records.
   };
 
@@ -76,12 +78,13 @@ class TunnelSession {
   void queue_timeout_if_due(const TunnelContext& context);
   // Returns false while the timeout, which may send to an unauthenticated peer_address, must wait.
   [[nodiscard]] bool poll_initiation_token(const TunnelContext& context);
-  // Whether a running step, the store or the node delays what the session sends.
+  // Whether a running step, a commit or the node delays what the session sends.
   [[nodiscard]] bool is_output_delayed() const;
   [[nodiscard]] TimePoint get_timeout_deadline(const TunnelContext& context) const;
 
+  void track_record(const TunnelContext& context);
   void restore_session(const TunnelContext& context);
-  void store_session(const TunnelContext& context);
+  void propose_session(const TunnelContext& context);
   void run_step(const TunnelContext& context, Step step);
   void apply_effects(const TunnelContext& context, ike::Effects effects);
   void release_datagrams(const TunnelContext& context, bool is_sa_set_installed);
@@ -97,11 +100,14 @@ class TunnelSession {
   bool is_response_optional_ = false;
   std::optional<ike::Effects> unapplied_effects_;
 
-  std::optional<std::uint64_t> unstored_state_id_;  // Set while session_ is ahead of the mirror.
-  bool has_unstored_handshake_ = false;
+  std::uint64_t base_record_id_ = 0;  // The mirror's record, from which session_ derives.
+  std::optional<std::uint64_t> uncommitted_record_id_;  // Set while session_ is ahead of it.
+  std::optional<Revision> uncommitted_handshake_revision_;
+  Revision sa_init_revision_ = 0;  // Of the latest handshake. Another mirror may have been ahead.
+  std::list<Step> uncommitted_message_steps_;  // The latest ones.
   std::vector<HeldDatagram> held_datagrams_;
-  RecordWriter writer_;
-  TimePoint next_write_time_;
+  SessionCommitter committer_;
+  TimePoint next_proposal_time_;
 
   Revision policy_revision_ = 0;  // The spec revision that session_ reflects, or a later one.
   std::uint64_t min_serial_number_ = 0;  // Above the deletion watermark of the worker.

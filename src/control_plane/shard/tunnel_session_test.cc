@@ -68,7 +68,7 @@ TEST_F(TunnelSessionTest, NegotiatesTheTunnelsPrefixesAndStoresNoKeyInCleartext)
   EXPECT_EQ(record.SerializeAsString().find(parameters.inbound_key()), std::string::npos);
 }
 
-TEST_F(TunnelSessionTest, AcknowledgesOnlyWhenStoredActiveAndSteered) {
+TEST_F(TunnelSessionTest, AcknowledgesOnlyWhenCommittedActiveAndSteered) {
   create_tunnel(1);
   set_store_available(false);
   nodes[0].is_paused = true;
@@ -79,7 +79,7 @@ TEST_F(TunnelSessionTest, AcknowledgesOnlyWhenStoredActiveAndSteered) {
   loop.run_for(2s);
   set_store_available(true);
   loop.run_for(2s);
-  EXPECT_NE(state.sessions.find_record(1), nullptr);
+  EXPECT_EQ(state.sessions.find_record(1), nullptr);
   nodes[0].is_paused = false;
   loop.run_for(4s);
   EXPECT_EQ(nodes[0].tunnels[1].phase, proto::TUNNEL_PHASE_ACTIVE);
@@ -107,7 +107,7 @@ TEST_F(TunnelSessionTest, SuccessorRepeatsTheResponseUnderTheSameCondition) {
 TEST_F(TunnelSessionTest, CopiesOfAHeldDatagramDoNotBlockLivenessChecks) {
   TestPeer& peer = connect_tunnel(1, {.child_lifetime_seconds = 10});
   ike::Datagram request = peer.sent_datagrams.back();
-  set_store_available(false);
+  nodes[0].is_paused = true;
   loop.run_for(11s);
 
   for (int count = 0; count < 50; ++count) {
@@ -173,14 +173,14 @@ TEST_F(TunnelSessionTest, RekeysAnExpiringSaAfterTheNodeKnowsThePendingSpi) {
   EXPECT_TRUE(have_same_child(1, peer));
 }
 
-TEST_F(TunnelSessionTest, StoreOutageNeitherStopsLivenessResponsesNorTimesOutThePeer) {
+TEST_F(TunnelSessionTest, SilentNodeNeitherStopsLivenessResponsesNorTimesOutThePeer) {
   TestPeer& peer = connect_tunnel(1, {.child_lifetime_seconds = 100});
-  set_store_available(false);
+  nodes[0].is_paused = true;
   loop.run_for(10min);
   EXPECT_FALSE(check_liveness(peer).empty());
   EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), 0);
 
-  set_store_available(true);
+  nodes[0].is_paused = false;
   loop.run_for(10s);
   EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), 1);
   EXPECT_TRUE(have_same_child(1, peer));
@@ -227,11 +227,9 @@ TEST_F(TunnelSessionTest, ChecksASilentPeerAndRemovesItsSasOnlyIfItIsDead) {
   EXPECT_EQ(get_metric("ipsecgw_ike_events_total", "peer_unresponsive"), 1);
 }
 
-TEST_F(TunnelSessionTest, FailoverDoesNotWaitForASessionWriteAndTheNewSaGoesOnlyToItsTarget) {
+TEST_F(TunnelSessionTest, UnfinishedCommitContinuesOnTheTargetOfAFailover) {
   TestPeer& peer = connect_tunnel(1);
-  controllers[0]->store.set_call_policy([delay = Duration(500ms)]() mutable {
-    return MemoryStoreClient::CallBehavior{std::exchange(delay, 1ms)};
-  });
+  nodes[0].is_paused = true;
   peer.rekey_child();
   loop.run_for(10ms);
   fail_node(0);
@@ -240,7 +238,8 @@ TEST_F(TunnelSessionTest, FailoverDoesNotWaitForASessionWriteAndTheNewSaGoesOnly
   EXPECT_TRUE(is_active_on(1, 1));
 
   loop.run_for(1s);
-  ASSERT_EQ(get_sa_set(1).child_sas_size(), 2);
+  EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), 1);
+  ASSERT_GE(get_sa_set(1).child_sas_size(), 1);
   EXPECT_EQ(get_sa_set(0).child_sas_size(), 1);
   for (const proto::ChildSa& child : get_sa_set(1).child_sas()) {
     EXPECT_EQ(child.parameters().origin().lineage(), state.placements.find_record(1)->lineage());
@@ -253,12 +252,8 @@ TEST_F(TunnelSessionTest, ReplacesChildrenWithLostCountersAndNeverActivatesThemA
   nodes[0].is_seal_delayed = true;
   fail_node(0);
   loop.run_for(10ms);
-  set_store_available(false);
   set_owner_state(0, proto::OWNER_STATE_LOST);
-  loop.run_for(1s);
-  EXPECT_EQ(nodes[1].tunnels[1].phase, proto::TUNNEL_PHASE_ACQUIRING);
 
-  set_store_available(true);
   ASSERT_TRUE(wait_until_same_child(1, peer));
   EXPECT_FALSE(nodes[1].activation_epochs.contains(lost_spi));
   EXPECT_EQ(peer.count_events(EventKind::ike_sa_established), 1);
@@ -283,7 +278,7 @@ TEST_F(TunnelSessionTest, ReplacesAChildWhoseLineageIsLostAfterItsHandshake) {
   fail_node(0);
   TestPeer& peer = add_peer(1);
   peer.start_handshake();
-  ASSERT_TRUE(loop.run_until([&] { return state.sessions.find_record(1) != nullptr; }, 1s));
+  loop.run_for(100ms);
   set_owner_state(0, proto::OWNER_STATE_LOST);
   loop.run_for(1min);
   EXPECT_TRUE(have_same_child(1, peer));
@@ -292,7 +287,7 @@ TEST_F(TunnelSessionTest, ReplacesAChildWhoseLineageIsLostAfterItsHandshake) {
 }
 
 // Without a target, the handshake has no lineage to name.
-TEST_F(TunnelSessionTest, ReplacesAChildOnceThatIsStoredWhileNoNodeIsActive) {
+TEST_F(TunnelSessionTest, ReplacesAChildOnceThatIsNegotiatedWhileNoNodeIsActive) {
   create_tunnel(1);
   ASSERT_TRUE(wait_until_active_on(1, 0));
   set_owner_state(1, proto::OWNER_STATE_JOINING);
@@ -300,7 +295,7 @@ TEST_F(TunnelSessionTest, ReplacesAChildOnceThatIsStoredWhileNoNodeIsActive) {
   set_owner_state(0, proto::OWNER_STATE_LOST);
   TestPeer& peer = add_peer(1);
   peer.start_handshake();
-  ASSERT_TRUE(loop.run_until([&] { return state.sessions.find_record(1) != nullptr; }, 1s));
+  loop.run_for(100ms);
   set_owner_state(1, proto::OWNER_STATE_ACTIVE);
   loop.run_for(1min);
   EXPECT_TRUE(have_same_child(1, peer));

@@ -52,13 +52,23 @@ TEST_F(UnusableSessionTest, SaSetDoesNotDecryptInAMove) {
   expect_reconnection();
 }
 
-TEST_F(UnusableSessionTest, RecordDoesNotParse) {
+TEST_F(UnusableSessionTest, RecordDoesNotParseAndTheNodeHasNone) {
+  nodes[0].tunnels[1].command.clear_sa_set();
   ClusterState mirror;
   const Revision revision = state.get_revision();
   ASSERT_TRUE(mirror.apply_update({revision, {{"ipsecgw/sessions/1", "\1\xff", 1, revision}}}));
   record = *mirror.sessions.find_record(1);
   store_record_and_move_shards();
   expect_reconnection();
+}
+
+TEST_F(UnusableSessionTest, RecordThatDoesNotParseIsReadFromTheNode) {
+  store.apply_transaction({.writes = {{state.sessions.get_condition(1).key, "damaged"}}});
+  loop.run_for(1s);
+
+  EXPECT_EQ(state.count_damaged_records(), 0);
+  EXPECT_EQ(state.sessions.find_record(1)->state_id(), record.state_id());
+  EXPECT_TRUE(have_same_child(1, peer));
 }
 
 TEST(LargeWriteLimiterTest, DelaysOnlyLargeWritesOfTheSameTenant) {

@@ -56,11 +56,11 @@ bool fill_substitute(TunnelIndex /*index*/, Revision revision, proto::PlacementR
   return true;
 }
 
-// The session is due at once and does not decrypt, so its shard replaces it.
-bool fill_substitute(TunnelIndex /*index*/, Revision revision, proto::SessionRecord& session) {
+// The owner's record has a higher version, and replaces it. If the owner has none, the shard does,
+// because the session is due at once and does not decrypt.
+bool fill_substitute(TunnelIndex /*index*/, Revision /*revision*/, proto::SessionRecord& session) {
   session.set_encrypted_state("malformed");
   session.set_deadline_unix_milliseconds(1);
-  session.set_sa_set_version(revision);  // Each earlier version took one revision.
   return true;
 }
 

@@ -9,6 +9,7 @@ namespace ipsecgw {
 inline constexpr std::string_view psk_label = "psk";
 inline constexpr std::string_view session_state_label = "session";
 inline constexpr std::string_view sa_set_label = "sa_set";
+inline constexpr std::string_view session_record_label = "session_record";  // Only on nodes.
 
 [[nodiscard]] std::string get_secret_context(std::string_view label,
                                              const proto::TunnelRecord& tunnel);

@@ -161,7 +161,8 @@ void NodeAgent::handle_commands(const IncarnationId& controller,
       copies.apply_command(command, std::move(*routes));
       proto::TunnelStatus status = copies.get_status(command);
       // A shard would answer the refusal of its wipe with the same wipe.
-      if (!command.has_sa_set() && status.sa_set_version() != 0) continue;
+      const bool has_copy = status.sa_set_version() != 0 || !status.proposed_record_ids().empty();
+      if (!command.has_sa_set() && has_copy) continue;
       *answer.mutable_tunnel_statuses()->add_standbys() = std::move(status);
     }
   }

@@ -43,11 +43,12 @@ Expected<Transaction> create_first_session_write(ShardServices& services,
     return make_error(ErrorCode::invalid_argument, "{}", effects.events.at(0).reason);
   }
   for (const ike::Event& event : effects.events) services.telemetry.report_ike_event(tunnel, event);
-  ASSIGN_OR_RETURN(Transaction transaction,
-                   create_session_write(
-                       context, session, controller.random.generate_integer<std::uint64_t>(),
-                       /*has_new_handshake=*/true, services.networks.get_policy_revision(context),
-                       context.network.record.frontend_group()));
+  const SessionMetadata metadata{.record_id = controller.random.generate_integer<std::uint64_t>(),
+                                 .policy_revision = services.networks.get_policy_revision(context),
+                                 .frontend_group = context.network.record.frontend_group()};
+  ASSIGN_OR_RETURN(const SessionUpdate update, create_session_update(context, session, metadata));
+  Transaction transaction = context.create_transaction();
+  state.sessions.add_put(transaction, tunnel.index(), update.record);
   // The origin of the child SA names the first tenure, so the shard must not choose another epoch.
   state.placements.add_put(transaction, tunnel.index(),
                            context.create_acquire(to_worker_id(assignment.worker())));

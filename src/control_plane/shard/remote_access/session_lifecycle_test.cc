@@ -436,9 +436,15 @@ TEST_F(SessionLifecycleTest, ReauthenticationOfASessionThatEndsGetsAResponseAndA
   TestRemoteClient& client = add_client();
   const std::string session = connect_client(client, "10.9.0.7");
   loop.run_for(45s);
-  set_nodes_paused(true);
+  bool is_commit_pending = false;
+  network.set_delivery_policy([&](const Member&, const Member&, const auto& message) {
+    const auto& acquires = message.tunnel_commands().acquires();
+    const bool adds_child = !acquires.empty() && acquires[0].sa_set().child_sas_size() == 2;
+    is_commit_pending |= adds_child;
+    return std::vector<Duration>(adds_child ? 0 : 1, 100us);
+  });
   ASSERT_EQ(sign_in(client, "10.9.0.7"), ClientState::signing_in);
-  ASSERT_NE(find_session(client), nullptr);
+  ASSERT_TRUE(is_commit_pending);
 
   delete_session(session);
   loop.run_for(100ms);
@@ -522,7 +528,9 @@ TEST_F(SessionLifecycleTest, NewSchedulerEndsASessionThatHasNoIkeSa) {
   connect_client(client);
   service.reset();
   Transaction transaction;
-  state.sessions.add_delete(transaction, find_session(client)->index());
+  const TunnelIndex index = find_session(client)->index();
+  state.sessions.add_delete(transaction, index);
+  for (FakeNode& node : nodes) node.tunnels[index].command.clear_sa_set();
   ASSERT_TRUE(store.apply_transaction(transaction));
   restart_shards();
 

@@ -7,7 +7,6 @@
 namespace ipsecgw {
 
 void CommandChecker::check_command(const proto::AcquireCommand& command) {
-  std::set<SaId> sa_ids;
   for (const proto::ChildSa& child : command.sa_set().child_sas()) {
     const std::pair identity{child.parameters().sa_id(), child.parameters().origin().lineage()};
     const auto known =
@@ -15,20 +14,17 @@ void CommandChecker::check_command(const proto::AcquireCommand& command) {
     IPSECGW_CHECK(known->second == identity, "one key has two SA IDs or lineages");
     IPSECGW_CHECK(child.first_epoch() <= command.epoch(), "epoch {} gets an SA of epoch {}",
                   command.epoch(), child.first_epoch());
-    sa_ids.insert(identity.first);
   }
+}
 
-  auto& versions = sa_ids_by_uid_and_version_[command.spec().tunnel_uid()];
-  const auto known = versions.emplace(command.sa_set().version(), sa_ids).first;
-  IPSECGW_CHECK(known->second == sa_ids, "SA set version {} has two values", known->first);
-  std::set<SaId> earlier_ids;
-  std::set<SaId> previous_ids;
-  for (const auto& [version, ids] : versions) {
-    for (const SaId id : ids) {
-      const bool is_new = earlier_ids.insert(id).second;
-      IPSECGW_CHECK(is_new || previous_ids.contains(id), "version {} restores an SA", version);
-    }
-    previous_ids = ids;
+void CommandChecker::check_commit(const proto::SaSet& parent, const proto::SaSet& sa_set) {
+  for (const proto::ChildSa& child : sa_set.child_sas()) {
+    const SaId sa_id = child.parameters().sa_id();
+    const bool is_kept = absl::c_any_of(parent.child_sas(), [&](const proto::ChildSa& other) {
+      return other.parameters().sa_id() == sa_id;
+    });
+    const bool is_new = committed_sa_ids_.insert(sa_id).second;
+    IPSECGW_CHECK(is_new || is_kept, "version {} restores an SA", sa_set.version());
   }
 }
 
@@ -52,7 +48,7 @@ FakeNode::FakeNode(EventLoop& loop, std::unique_ptr<Transport> transport, Comman
 }
 
 proto::TunnelStatus FakeNode::get_status(TunnelIndex index) const {
-  const auto& [command, phase, fence] = tunnels.at(index);
+  const auto& [command, phase, fence, missing_record_id] = tunnels.at(index);
   proto::TunnelStatus status;
   status.set_tunnel_index(index);
   status.set_epoch(phase == proto::TUNNEL_PHASE_DISCARDED ? fence : command.epoch());
@@ -60,6 +56,8 @@ proto::TunnelStatus FakeNode::get_status(TunnelIndex index) const {
   status.set_phase(phase);
   status.set_lineage(command.lineage());
   status.set_sa_set_version(command.sa_set().version());
+  if (phase == proto::TUNNEL_PHASE_ACTIVE) status.set_record_id(command.sa_set().record_id());
+  status.set_missing_record_id(missing_record_id);
   status.set_spec_revision(command.spec().revision());
   for (const proto::ChildSa& child : command.sa_set().child_sas()) {
     if (child.parameters().sa_id() == expiring_sa_id) status.add_expiring_sa_ids(expiring_sa_id);
@@ -81,7 +79,22 @@ void FakeNode::handle_commands(const Member& sender, const proto::TunnelCommands
     checker_.check_command(command);
     if (!accept_shard_epoch(command.tunnel_index(), command.shard_epoch())) continue;
     apply_acquire(command);
+    if (tunnels[command.tunnel_index()].fence == 0) continue;
     *statuses.add_statuses() = get_status(command.tunnel_index());
+  }
+  for (const proto::AcquireCommand& command : commands.standbys()) {
+    for (const proto::SaSet& proposal : command.proposed_sa_sets()) {
+      statuses.add_standbys()->set_tunnel_index(command.tunnel_index());
+      statuses.mutable_standbys()->rbegin()->add_proposed_record_ids(proposal.record_id());
+    }
+  }
+  for (const proto::RecordRequest& request : commands.record_requests()) {
+    proto::RecordResponse& answer = *statuses.add_record_responses();
+    *answer.mutable_request() = request;
+    const proto::SaSet& sa_set = tunnels[request.tunnel_index()].command.sa_set();
+    if (sa_set.record_id() == request.record_id()) {
+      answer.set_encrypted_record(sa_set.encrypted_record());
+    }
   }
   for (const proto::DiscardCommand& command : commands.discards()) {
     if (!accept_shard_epoch(command.tunnel_index(), command.shard_epoch())) continue;
@@ -103,26 +116,53 @@ bool FakeNode::accept_shard_epoch(TunnelIndex index, Epoch shard_epoch) {
 
 void FakeNode::apply_acquire(const proto::AcquireCommand& command) {
   Tunnel& tunnel = tunnels[command.tunnel_index()];
-  if (command.epoch() > tunnel.fence) {
+  if (command.epoch() > tunnel.fence && command.spec().has_network()) {
     tunnel = {command, proto::TUNNEL_PHASE_ACQUIRING, command.epoch()};
   }
   if (command.epoch() != tunnel.fence || tunnel.phase > proto::TUNNEL_PHASE_ACTIVE) return;
-  if (command.sa_set().version() > tunnel.command.sa_set().version()) {
-    *tunnel.command.mutable_sa_set() = command.sa_set();
+  const proto::SaSet& sa_set = command.sa_set();
+  const bool is_newer = sa_set.version() > tunnel.command.sa_set().version();
+  if (tunnel.phase == proto::TUNNEL_PHASE_ACQUIRING) {
+    if (is_newer || (sa_set.record_id() != 0 && sa_set.record_id() == tunnel.missing_record_id)) {
+      *tunnel.command.mutable_sa_set() = sa_set;
+    }
+  } else if (is_newer && sa_set.parent_record_id() == tunnel.command.sa_set().record_id()) {
+    checker_.check_commit(tunnel.command.sa_set(), sa_set);
+    *tunnel.command.mutable_sa_set() = sa_set;
   }
   if (command.spec().revision() > tunnel.command.spec().revision()) {
     *tunnel.command.mutable_spec() = command.spec();
   }
   if (tunnel.phase != proto::TUNNEL_PHASE_ACTIVE) tunnel.command.set_lineage(command.lineage());
   *tunnel.command.mutable_predecessors() = command.predecessors();
-  if (absl::c_all_of(command.predecessors(),
+  if (tunnel.phase == proto::TUNNEL_PHASE_ACQUIRING &&
+      absl::c_all_of(command.predecessors(),
                      [&](const auto& source) { return collect_counters(command, source); })) {
-    tunnel.phase = proto::TUNNEL_PHASE_ACTIVE;
+    const std::uint64_t record_id = find_named_record(command);
+    const bool is_missing =
+        record_id != tunnel.command.sa_set().record_id() && record_id != command.lost_record_id();
+    tunnel.missing_record_id = is_missing ? record_id : 0;
+    if (tunnel.missing_record_id == 0) tunnel.phase = proto::TUNNEL_PHASE_ACTIVE;
+  }
+  if (tunnel.phase == proto::TUNNEL_PHASE_ACTIVE) {
+    ledger_[{command.tunnel_index(), command.epoch()}] = tunnel.command.sa_set().record_id();
   }
   if (tunnel.phase != proto::TUNNEL_PHASE_ACTIVE) return;
   for (const proto::ChildSa& child : tunnel.command.sa_set().child_sas()) {
+    if (child.parameters().origin().lineage() != tunnel.command.lineage()) continue;
     activation_epochs.emplace(child.parameters().inbound_spi(), command.epoch());
   }
+}
+
+std::uint64_t FakeNode::find_named_record(const proto::AcquireCommand& command) const {
+  std::uint64_t record_id = 0;
+  for (const proto::CounterSource& source : command.predecessors()) {
+    if (source.is_lost()) return 0;
+    const auto& ledger = find_node_(to_owner_id(source.worker().owner())).ledger_;
+    const auto entry = ledger.find({command.tunnel_index(), source.epoch()});
+    if (entry != ledger.end()) record_id = entry->second;
+  }
+  return record_id;
 }
 
 bool FakeNode::collect_counters(const proto::AcquireCommand& command,

@@ -12,10 +12,11 @@ namespace ipsecgw {
 class CommandChecker {
  public:
   void check_command(const proto::AcquireCommand& command);
+  void check_commit(const proto::SaSet& parent, const proto::SaSet& sa_set);
 
  private:
   std::map<std::string, std::pair<SaId, Epoch>> identities_by_key_;
-  std::map<std::uint64_t, std::map<std::uint64_t, std::set<SaId>>> sa_ids_by_uid_and_version_;
+  std::set<SaId> committed_sa_ids_;
 };
 
 // The control interface of a data node with one worker, as proto/transfer.proto specifies it.
@@ -25,6 +26,7 @@ class FakeNode {
     proto::AcquireCommand command;  // Merged from those of the latest epoch.
     proto::TunnelPhase phase = proto::TUNNEL_PHASE_DISCARDED;
     Epoch fence = 0;
+    std::uint64_t missing_record_id = 0;
   };
 
   using NodeFinder = std::function<FakeNode&(const OwnerId&)>;
@@ -46,6 +48,7 @@ class FakeNode {
   void handle_commands(const Member& sender, const proto::TunnelCommands& commands);
   [[nodiscard]] bool accept_shard_epoch(TunnelIndex index, Epoch shard_epoch);
   void apply_acquire(const proto::AcquireCommand& command);
+  [[nodiscard]] std::uint64_t find_named_record(const proto::AcquireCommand& command) const;
   [[nodiscard]] bool collect_counters(const proto::AcquireCommand& command,
                                       const proto::CounterSource& source);
 
@@ -53,6 +56,7 @@ class FakeNode {
   CommandChecker& checker_;
   NodeFinder find_node_;
   std::map<ShardIndex, Epoch> shard_epochs_;
+  std::map<std::pair<TunnelIndex, Epoch>, std::uint64_t> ledger_;  // The record of each tenure.
   Timer repeat_timer_;
 };
 

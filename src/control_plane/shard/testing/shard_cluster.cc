@@ -240,7 +240,12 @@ bool ShardCluster::have_same_child(TunnelIndex index, const TestPeer& peer) {
 }
 
 bool ShardCluster::wait_until_same_child(TunnelIndex index, const TestPeer& peer) {
-  return loop.run_until([&] { return have_same_child(index, peer); }, wait_timeout);
+  const auto is_stored = [&] {
+    return absl::c_none_of(controllers, [&](const auto& controller) {
+      return controller && controller->state.sessions.get_unstored_keys().contains(index);
+    });
+  };
+  return loop.run_until([&] { return have_same_child(index, peer) && is_stored(); }, wait_timeout);
 }
 
 void ShardCluster::apply_unconditionally(Transaction transaction) {
@@ -283,7 +288,19 @@ void ShardCluster::send_to_peer(const ike::Datagram& datagram) {
 
 void ShardCluster::check_acknowledged_child(const proto::ChildSaParameters& peer_child) {
   const TunnelIndex index = get_tunnel_index(peer_child.outbound_spi());
-  const TunnelRecords records = TunnelRecords::find(state, index).value();
+  const TunnelRecords stored = TunnelRecords::find(state, index).value();
+  const proto::SaSet* newest_set = &proto::SaSet::default_instance();
+  for (const FakeNode& node : nodes) {
+    const auto tunnel = node.tunnels.find(index);
+    if (tunnel != node.tunnels.end() &&
+        tunnel->second.command.sa_set().version() > newest_set->version()) {
+      newest_set = &tunnel->second.command.sa_set();
+    }
+  }
+  const proto::SessionRecord record =
+      decrypt_session_record(observer.master_key, stored, newest_set->encrypted_record()).value();
+  const TunnelRecords records{state,  index,   stored.tunnel,   stored.network,
+                              record, nullptr, stored.placement};
   proto::ike::Session session;
   const SecretBytes serialized =
       decrypt_session(observer.master_key, records).value().serialize_state();
@@ -295,7 +312,7 @@ void ShardCluster::check_acknowledged_child(const proto::ChildSaParameters& peer
   });
   if (is_of_other_lineage) return;
   IPSECGW_CHECK(has_counterpart(decrypt_sa_set(observer.master_key, records).value(), peer_child),
-                "tunnel {} acknowledged a child SA that is not stored", index);
+                "tunnel {} acknowledged a child SA that is not committed", index);
   const bool was_active = absl::c_any_of(nodes, [&](const FakeNode& node) {
     const auto activation = node.activation_epochs.find(peer_child.outbound_spi());
     return activation != node.activation_epochs.end() &&

@@ -25,8 +25,8 @@ struct ShardTunnelOptions {
 // It starts with three active nodes, two front ends, one network, and controller 0, which holds
 // every shard. The test plays the scheduler: its writes are applied to the store at once.
 //
-// It aborts if a peer learns of a child SA that it requested before that SA is stored and has been
-// active on a node to which every front end steered.
+// It aborts if a peer learns of a child SA that it requested before that SA is committed and has
+// been active on a node to which every front end steered.
 class ShardCluster {
  public:
   static constexpr std::size_t node_count = 3;
@@ -78,6 +78,7 @@ class ShardCluster {
   [[nodiscard]] bool wait_until_active_on(TunnelIndex index, std::size_t node);
   // Whether the peer and the tunnel's node have exactly one child SA, with the same keys.
   [[nodiscard]] bool have_same_child(TunnelIndex index, const TestPeer& peer);
+  // Also waits until the store has the session.
   [[nodiscard]] bool wait_until_same_child(TunnelIndex index, const TestPeer& peer);
 
   template <typename Key, typename Record>

@@ -1,0 +1,151 @@
+#include "control_plane/shard/session_committer.h"
+
+#include <gmock/gmock.h>
+
+#include "control_plane/shard/testing/shard_cluster.h"
+
+namespace ipsecgw {
+namespace {
+
+using ike::EventKind;
+
+// Controller 0 runs the tunnel on node 0, and node 1 is its standby.
+struct SessionCommitterTest : ::testing::Test, ShardCluster {
+  SessionCommitterTest() { loop.run_for(1s); }
+
+  void cut_off_store(std::size_t controller) {
+    controllers.at(controller)->store.set_call_policy([] {
+      return MemoryStoreClient::CallBehavior{.is_request_lost = true, .timeout = 250ms};
+    });
+  }
+
+  void rekey_child() {
+    const std::size_t count = peer.count_events(EventKind::child_rekeyed);
+    peer.rekey_child();
+    loop.run_for(100ms);
+    ASSERT_EQ(peer.count_events(EventKind::child_rekeyed), count + 1);
+    ASSERT_TRUE(loop.run_until([&] { return have_same_child(1, peer); }, 30s));
+  }
+
+  // A later controller then starts with an outdated record.
+  void rekey_without_store() {
+    cut_off_store(0);
+    rekey_child();
+    ASSERT_EQ(get_stored_id(), first_record_id);
+  }
+
+  [[nodiscard]] std::uint64_t get_stored_id() const {
+    return state.sessions.find_record(1)->state_id();
+  }
+  [[nodiscard]] std::uint64_t get_node_record_id(std::size_t node) {
+    return nodes[node].tunnels[1].command.sa_set().record_id();
+  }
+
+  TestPeer& peer = connect_tunnel(1, {.child_lifetime_seconds = 100, .ike_lifetime_seconds = 300});
+  const std::uint64_t first_record_id = get_stored_id();
+};
+
+TEST_F(SessionCommitterTest, RekeysWithoutTheStoreAndStoresOnlyTheLastRecordAfterwards) {
+  cut_off_store(0);
+  loop.run_for(1000s);
+  rekey_child();
+  peer.run_step(&ike::Session::rekey_ike_sa);
+  loop.run_for(100ms);
+  rekey_child();
+  EXPECT_GE(peer.count_events(EventKind::child_rekeyed), 12);
+  EXPECT_GE(peer.count_events(EventKind::ike_sa_rekeyed), 4);
+  EXPECT_EQ(peer.count_events(EventKind::ike_sa_established), 1);
+  ASSERT_EQ(get_stored_id(), first_record_id);
+  int write_count = 0;
+  const Subscription subscription =
+      state.sessions.add_listener([&](const auto&... /*change*/) { ++write_count; });
+
+  controllers[0]->store.set_call_policy([] { return MemoryStoreClient::CallBehavior{}; });
+  loop.run_for(2s);
+
+  EXPECT_EQ(get_stored_id(), get_node_record_id(0));
+  EXPECT_EQ(write_count, 1);
+}
+
+TEST_F(SessionCommitterTest, SuccessorReadsTheRecordFromTheOwner) {
+  rekey_without_store();
+  replace_controller();
+  loop.run_for(100ms);
+
+  EXPECT_EQ(get_stored_id(), get_node_record_id(0));
+  rekey_child();
+}
+
+TEST_F(SessionCommitterTest, TargetOfAMoveGetsTheRecordOfTheSource) {
+  rekey_without_store();
+  assign_tunnel(1, 2, 1);
+  replace_controller();
+
+  ASSERT_TRUE(wait_until_active_on(1, 2));
+  EXPECT_TRUE(have_same_child(1, peer));
+  EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), 1);
+}
+
+TEST_F(SessionCommitterTest, StoredRecordReplacesOneThatNoProcessHas) {
+  rekey_without_store();
+  fail_node(0);
+  seal_node(0);
+  replace_controller();
+  loop.run_for(SessionCommitter::missing_record_timeout - 50ms);
+  ASSERT_NE(nodes[1].tunnels[1].missing_record_id, 0);
+
+  ASSERT_TRUE(wait_until_active_on(1, 1));
+  EXPECT_EQ(get_node_record_id(1), first_record_id);
+}
+
+TEST_F(SessionCommitterTest, OwnerGetsAProposalOnlyAfterTheStandbyOrItsTimeout) {
+  nodes[1].is_paused = true;
+  peer.rekey_child();
+  loop.run_for(SessionCommitter::copy_timeout - 10ms);
+  EXPECT_EQ(get_node_record_id(0), first_record_id);
+  EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), 0);
+
+  loop.run_for(20ms);
+
+  EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), 1);
+}
+
+// Each controller answers the request with its own nonce, and only one response may leave.
+TEST_F(SessionCommitterTest, TwoControllersOfOneShardSendTheSameResponse) {
+  add_controller();
+  controllers[1]->host->start_shard(get_shard_index(1),
+                                    {state.leases.find_record(get_shard_index(1))->epoch()});
+  loop.run_for(1s);
+  peer.received_datagrams.clear();
+  std::vector<proto::ControlMessage> requests;
+  network.set_delivery_policy([&](const Member&, const Member&, const auto& message) {
+    const bool is_request = message.shard_message().has_datagram();
+    if (is_request) requests.push_back(message);
+    return std::vector<Duration>(is_request ? 0 : 1, 100us);
+  });
+  peer.rekey_child();
+  peer.is_paused = true;
+  ASSERT_TRUE(loop.run_until([&] { return !requests.empty(); }, 100ms));
+
+  for (const auto& controller : controllers) controller->host->handle_message({}, requests[0]);
+  loop.run_for(500ms);
+
+  ASSERT_EQ(peer.received_datagrams.size(), 2);
+  EXPECT_EQ(peer.received_datagrams[0].payload, peer.received_datagrams[1].payload);
+}
+
+TEST_F(SessionCommitterTest, OwnerWithAnOlderRecordGetsTheNewerState) {
+  const proto::SaSet first_set = nodes[0].tunnels[1].command.sa_set();
+  peer.run_step(&ike::Session::rekey_ike_sa);
+  loop.run_for(100ms);
+  *nodes[0].tunnels[1].command.mutable_sa_set() = first_set;
+
+  replace_controller();
+  loop.run_for(100ms);
+
+  EXPECT_EQ(get_stored_id(), get_node_record_id(0));
+  rekey_child();
+}
+
+}  // namespace
+}  // namespace ipsecgw
