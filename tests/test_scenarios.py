@@ -25,7 +25,6 @@ SILENT_FAULTS = ("chaos", "elect", "impair", "partition", "pause", "slow_disk", 
 # The known issue that makes each of these small scenarios fail. `pytest --runxfail` runs them.
 EXPECTED_FAILURES = {
     "controller_outage": "a failover needs a controller and the store",
-    "controller_outage_frontend": "a restarted front end needs a controller and the store",
     "controller_outage_witnesses": "replacing a witness needs a controller and the store",
     "slow_store": "a failover waits for the store",
     "store_outage": "rekeys and failovers need the store",

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "control_plane/controller/frontend_introduction.h"
 #include "control_plane/store/reconnections.h"
 #include "shared/common/log.h"
 
@@ -114,6 +115,7 @@ void Controller::handle_message(const Member& sender, const proto::ControlMessag
   admin_client_.handle_message(sender, message);
   traffic_copies_.handle_message(sender, message);
   if (scheduler_) scheduler_->handle_message(sender, message);
+  if (message.has_frontend_status()) introduce_frontend(context_, message.frontend_status());
   if (message.has_path_check_response()) {
     admin_client_.get_path_checker().handle_response(sender.incarnation,
                                                      message.path_check_response());

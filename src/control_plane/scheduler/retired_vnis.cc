@@ -199,7 +199,10 @@ void RetiredVnis::release_if_confirmed(Vni vni, Revision revision, std::set<std:
       members.insert(format_frontend(entry.record.name()));
     }
   }
-  if (const auto previous = unconfirmed_members_.extract(vni)) {
+  // Nodes that the store has lost may hold an unknown network, and a front end that has confirmed
+  // may restart with the table of one that has not. So those must all confirm at once.
+  if (const auto previous = unconfirmed_members_.extract(vni);
+      previous && vni != unknown_vnis_key) {
     std::erase_if(members,
                   [&](const std::string& member) { return !previous.mapped().contains(member); });
   }

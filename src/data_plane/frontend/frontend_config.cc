@@ -85,6 +85,9 @@ Expected<FrontendConfig> read_frontend_config(FieldReader& reader) {
   FrontendConfig config{
       .member = std::move(member),
       .address = reader.read_required("address", IpAddress::parse),
+      .control_endpoint = reader.read_optional("control_endpoint", Endpoint::parse),
+      .siblings = reader.has_field("siblings") ? reader.read_list("siblings", Endpoint::parse)
+                                               : std::vector<Endpoint>(),
       .group =
           absl::AsciiStrToLower(reader.read_optional("group", parse_string).value_or("default")),
       .data_path = settings::data_path.read_value(reader),

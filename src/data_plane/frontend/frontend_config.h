@@ -35,6 +35,9 @@ struct EdgeConfig {
 struct FrontendConfig {
   MemberConfig member;
   IpAddress address;  // On the internal network. The port is ephemeral.
+  // Where it serves its table to a sibling that starts without controllers, and where it asks.
+  std::optional<Endpoint> control_endpoint;
+  std::vector<Endpoint> siblings;
   std::string group;  // In lower case.
   DataPath data_path = DataPath::relay;
   // xdp_steering: steers single packets before the kernel allocates a socket buffer. It is off

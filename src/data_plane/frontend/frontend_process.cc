@@ -162,7 +162,9 @@ class FrontendProcess {
                      create_grpc_transport(loop_, {.role = Role::frontend,
                                                    .incarnation = incarnation,
                                                    .member = config_.member,
-                                                   .on_other_generation = leave_with_history}));
+                                                   .listen_endpoint = config_.control_endpoint,
+                                                   .on_other_generation = leave_with_history,
+                                                   .siblings = config_.siblings}));
     // Once the watchdog is open, a sibling kills this process if it blocks.
     const std::vector<InterfaceUse> interface_uses =
         read_interface_uses(list_network_loads(config_));
@@ -188,7 +190,7 @@ class FrontendProcess {
     control_.emplace(loop_, *transport_, record, config_.member.failure_timeout,
                      std::bind_front(&ForwarderThread::post_message, forwarder_.get()),
                      control_drops_);
-    control_->get_vni_history() = VniHistory(vni_history);
+    if (!vni_history.empty()) control_->restore_vni_history(vni_history);
     policy_.emplace(record, get_address_location(config_), config_.member.failure_timeout,
                     loop_.get_time());
     transport_->set_message_handler(std::bind_front(&FrontendProcess::handle_message, this));

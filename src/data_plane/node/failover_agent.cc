@@ -32,8 +32,18 @@ void FailoverAgent::handle_failures(const Failures& failures) {
   }
 }
 
+void FailoverAgent::add_new_frontends(
+    const google::protobuf::RepeatedPtrField<proto::FrontendRecord>& frontends) {
+  for (const proto::FrontendRecord& frontend : frontends) {
+    for (const HostBinding<WorkerHost>& worker : workers_) {
+      worker.post_task([host = worker.host, frontend] { host->add_new_frontend(frontend); });
+    }
+  }
+}
+
 void FailoverAgent::handle_poll(WorkerIndex worker_index, const ReceivedPoll& received) {
   const proto::FailurePoll& poll = received.poll;
+  if (poll.number() == 0) return add_new_frontends(poll.new_frontends());
   handle_failures(poll.failed_owners());
   proto::FailureReport report;
   report.set_poll_number(poll.number());

@@ -1,5 +1,6 @@
 // A node's part in the failover of other nodes. It votes in the front ends' polls, and takes over
-// from each owner that a front end or a controller declares failed.
+// from each owner that a front end or a controller declares failed. It also admits the front
+// ends that they introduce.
 #pragma once
 
 #include "data_plane/node/host_binding.h"
@@ -21,6 +22,8 @@ class FailoverAgent {
 
   // Hands the copies of the owners' tunnels to the workers, and tells the front ends to divert.
   void handle_failures(const Failures& failures);
+  void add_new_frontends(
+      const google::protobuf::RepeatedPtrField<proto::FrontendRecord>& frontends);
   // The answer leaves through the worker that received the poll.
   void handle_poll(WorkerIndex worker_index, const ReceivedPoll& received);
 

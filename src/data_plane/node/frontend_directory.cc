@@ -33,20 +33,64 @@ FrontendDirectory::FrontendDirectory(LinkPort& link, Duration failure_timeout,
                                      ProbeResponseKind response_kind)
     : link_(link),
       response_kind_(response_kind),
+      timings_(failure_timeout),
       probe_interval_(failure_timeout / max_unanswered_probe_count) {}
 
-void FrontendDirectory::set_frontends(const proto::NodeDirective& directive) {
-  std::map<LinkMemberId, Frontend> previous_frontends = std::exchange(frontends_, {});
-  for (const proto::FrontendRecord& record : directive.frontends()) {
-    const IncarnationId incarnation = to_incarnation_id(record.incarnation());
-    const LinkMemberId member = make_link_member_id(incarnation);
-    frontends_.insert(previous_frontends.extract(member));
-    frontends_.try_emplace(
-        member, Frontend{incarnation, record.group().name(), to_group_endpoints(record.group())});
-    link_.add_member(member, to_endpoint(record.link_endpoint()));
+void FrontendDirectory::set_frontends(const proto::NodeDirective& directive,
+                                      TimePoint current_time) {
+  for (auto& [member, frontend] : frontends_) {
+    const Duration delay = frontend.is_new ? timings_.reconnection_timeout : 0s;
+    frontend.membership_end_time = std::min(frontend.membership_end_time, current_time + delay);
   }
-  for (const auto& [member, frontend] : previous_frontends) link_.remove_member(member);
+  for (const proto::FrontendRecord& record : directive.frontends())
+    add_member(record).is_new = false;
+  expire_frontends(current_time);
   update_groups();
+}
+
+void FrontendDirectory::add_new_frontend(const proto::FrontendRecord& record,
+                                         TimePoint current_time) {
+  const auto known = frontends_.find(make_link_member_id(to_incarnation_id(record.incarnation())));
+  if (known != frontends_.end() && known->second.is_member) return;
+  for (auto& [member, frontend] : frontends_) {
+    if (frontend.name != record.name()) continue;
+    frontend.membership_end_time = std::min(frontend.membership_end_time, current_time);
+  }
+  add_member(record).is_new = true;
+  expire_frontends(current_time);
+  update_groups();
+}
+
+FrontendDirectory::Frontend& FrontendDirectory::add_member(const proto::FrontendRecord& record) {
+  const IncarnationId incarnation = to_incarnation_id(record.incarnation());
+  const LinkMemberId member = make_link_member_id(incarnation);
+  link_.add_member(member, to_endpoint(record.link_endpoint()));
+  Frontend& frontend =
+      frontends_
+          .try_emplace(member, Frontend{incarnation, record.name(), record.group().name(),
+                                        to_group_endpoints(record.group())})
+          .first->second;
+  frontend.is_member = true;
+  frontend.membership_end_time = TimePoint::max();
+  return frontend;
+}
+
+bool FrontendDirectory::expire_frontends(TimePoint current_time) {
+  bool has_ended = false;
+  for (auto position = frontends_.begin(); position != frontends_.end();) {
+    Frontend& frontend = position->second;
+    if (current_time >= frontend.membership_end_time) {
+      has_ended |= std::exchange(frontend.is_member, false);
+      frontend.unanswered_probe_count = max_unanswered_probe_count;
+      if (current_time - frontend.membership_end_time >= timings_.retention_time) {
+        link_.remove_member(position->first);
+        position = frontends_.erase(position);
+        continue;
+      }
+    }
+    ++position;
+  }
+  return has_ended;
 }
 
 const UsableFrontends& FrontendDirectory::monitor_group(const std::string& group_name) {
@@ -69,12 +113,14 @@ void FrontendDirectory::write_failure_report(std::optional<LinkMemberId> fronten
 }
 
 void FrontendDirectory::write_probe_response(LinkMemberId frontend) {
+  if (!frontends_.at(frontend).is_member) return;
   const std::array payload{static_cast<std::uint8_t>(response_kind_)};
   link_.write_record(frontend, {.type = LinkRecordType::probe_response}, payload);
 }
 
 void FrontendDirectory::handle_probe_response(LinkMemberId sender) {
   Frontend& frontend = frontends_.at(sender);
+  if (!frontend.is_member) return;
   const bool was_responsive = frontend.is_responsive();
   if (was_responsive && frontend.unanswered_probe_count > 0) --awaited_response_count_;
   frontend.unanswered_probe_count = 0;
@@ -84,10 +130,11 @@ void FrontendDirectory::handle_probe_response(LinkMemberId sender) {
 void FrontendDirectory::send_probes(TimePoint current_time, bool has_quorum,
                                     std::uint64_t packet_count) {
   if (current_time < (packet_count >= busy_packet_count_ ? probe_time_ : get_deadline())) return;
+  if (expire_frontends(current_time)) update_groups();
   int probe_count = 0;
   awaited_response_count_ = 0;
   for (auto& [member, frontend] : frontends_) {
-    if (!monitored_groups_.contains(frontend.group_name)) continue;
+    if (!frontend.is_member || !monitored_groups_.contains(frontend.group_name)) continue;
     ++probe_count;
     link_.write_record(member, {.type = LinkRecordType::probe_request});
     if (has_quorum && frontend.unanswered_probe_count == 0) {
@@ -118,7 +165,7 @@ void FrontendDirectory::update_groups() {
     std::vector<IncarnationId> members;
     std::vector<IncarnationId> responsive_members;
     for (const auto& [member, frontend] : frontends_) {
-      if (frontend.group_name != group_name) continue;
+      if (!frontend.is_member || frontend.group_name != group_name) continue;
       group.endpoints = frontend.group_endpoints;
       members.push_back(frontend.incarnation);
       if (frontend.is_responsive()) responsive_members.push_back(frontend.incarnation);

@@ -9,11 +9,12 @@
 
 #include "data_plane/node/packet_path/packet_output.h"
 #include "data_plane/packet_io/link/link_port.h"
-#include "shared/common/time.h"
+#include "shared/common/liveness_timings.h"
 
 namespace ipsecgw {
 namespace proto {
 class FailureReport;
+class FrontendRecord;
 class NodeDirective;
 }  // namespace proto
 
@@ -68,7 +69,12 @@ class FrontendDirectory {
   FrontendDirectory(LinkPort& link, Duration failure_timeout,
                     ProbeResponseKind response_kind = ProbeResponseKind::reads_socket);
 
-  void set_frontends(const proto::NodeDirective& directive);
+  // A front end that directive omits gets no more answers, so it withdraws. Its packets are
+  // accepted for retention_time, which lets its load balancer follow without a loss.
+  void set_frontends(const proto::NodeDirective& directive, TimePoint current_time);
+  // Adds a member that has started while there was no scheduler. It has reconnection_timeout, from
+  // the next directive on, to appear in one.
+  void add_new_frontend(const proto::FrontendRecord& record, TimePoint current_time);
   // The result is valid and current for the lifetime of this object. Only the groups that were ever
   // passed here are probed, so an idle worker's cost does not grow with the cluster.
   [[nodiscard]] const UsableFrontends& monitor_group(const std::string& group_name);
@@ -97,8 +103,12 @@ class FrontendDirectory {
 
   struct Frontend {
     IncarnationId incarnation;
+    std::string name;
     std::string group_name;
     GroupEndpoints group_endpoints;
+    bool is_new = false;  // No directive has named it.
+    bool is_member = true;
+    TimePoint membership_end_time = TimePoint::max();
     int unanswered_probe_count = max_unanswered_probe_count;
 
     [[nodiscard]] bool is_responsive() const {
@@ -106,10 +116,14 @@ class FrontendDirectory {
     }
   };
 
+  Frontend& add_member(const proto::FrontendRecord& record);
+  // Returns whether a membership has ended.
+  bool expire_frontends(TimePoint current_time);
   void update_groups();
 
   LinkPort& link_;
   ProbeResponseKind response_kind_;
+  LivenessTimings timings_;
   Duration probe_interval_;
   TimePoint probe_time_ = TimePoint::max();
   TimePoint idle_probe_time_ = TimePoint::max();

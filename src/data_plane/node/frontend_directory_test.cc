@@ -21,7 +21,7 @@ class FrontendDirectoryTest : public testing::Test {
       *record.mutable_incarnation() = to_proto(IncarnationId{0, port});
       *record.mutable_link_endpoint() = to_proto(Endpoint{*IpAddress::parse("127.0.0.1"), port});
     }
-    directory_.set_frontends(directive);
+    directory_.set_frontends(directive, time_);
     const UsableFrontends& frontends = directory_.monitor_group("");
     count_probes(frontend_failure_timeout);
     return frontends;

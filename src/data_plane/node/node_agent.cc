@@ -93,6 +93,7 @@ void NodeAgent::handle_message(const Member& sender, const proto::ControlMessage
     record_history_mark(sender.incarnation, message.tunnel_commands().history_mark());
     handle_commands(sender.incarnation, message.tunnel_commands());
     failover_.handle_failures(message.tunnel_commands().failed_owners());
+    failover_.add_new_frontends(message.tunnel_commands().new_frontends());
   } else if (message.has_route_table_update()) {
     for (const auto& [controller, commands] :
          route_cache_.apply_update(message.route_table_update())) {

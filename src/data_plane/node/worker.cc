@@ -48,7 +48,7 @@ Worker::Worker(const WorkerContext& context, const proto::NodeDirective& directi
 void Worker::handle_directive(const proto::NodeDirective& directive, TimePoint current_time) {
   channel_.set_keys(directive);
   load_meter_.set_capacity(CapacityModel::from_node(directive.record().node()));
-  frontends_.set_frontends(directive);
+  frontends_.set_frontends(directive, current_time);
   transfers_.set_address(directive.record().node());
   transfers_.set_relays(directive.record().witness_set());
   ledger_.set_witnesses(directive.revision(), directive.record().witness_set(),

@@ -62,6 +62,9 @@ class Worker {
     tunnels_.get_tenants().set_shares(shares, current_time);
   }
   void add_failed_owner(const proto::FailedOwner& failure) { transfers_.add_failed_owner(failure); }
+  void add_new_frontend(const proto::FrontendRecord& frontend, TimePoint current_time) {
+    frontends_.add_new_frontend(frontend, current_time);
+  }
   // Without frontend, it goes to all of them.
   void send_failure_report(std::optional<LinkMemberId> frontend,
                            const proto::FailureReport& report) {

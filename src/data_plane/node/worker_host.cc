@@ -47,6 +47,9 @@ TimePoint WorkerHost::run_iteration(TimePoint current_time) {
     }
   }
   if (!worker_) return TimePoint::max();
+  for (const proto::FrontendRecord& frontend : std::exchange(new_frontends_, {})) {
+    worker_->add_new_frontend(frontend, current_time);
+  }
   if (const auto shares = std::exchange(shares_, {})) worker_->handle_shares(*shares, current_time);
 
   for (int count = 0; count < max_commands_per_iteration && !command_batches_.empty();) {

@@ -55,6 +55,10 @@ class WorkerHost {
   }
   // Applies shares at the next iteration.
   void set_shares(proto::WorkerShares shares) { shares_ = std::move(shares); }
+  // Applies frontend at the next iteration.
+  void add_new_frontend(proto::FrontendRecord frontend) {
+    if (worker_) new_frontends_.push_back(std::move(frontend));
+  }
   // Wipes the keys of the current owner, and drops its packets and commands.
   void stop_owner();
   // Returns the counts that no report has had yet.
@@ -81,6 +85,7 @@ class WorkerHost {
   ReportHandler report_handler_;
   std::shared_ptr<const proto::NodeDirective> directive_;
   std::optional<proto::WorkerShares> shares_;
+  std::vector<proto::FrontendRecord> new_frontends_;
   std::deque<std::shared_ptr<WorkerCommands>> command_batches_;  // None is empty.
   std::unique_ptr<Worker> worker_;
   LedgerHealth reported_health_;

@@ -19,6 +19,9 @@ void Forwarder::handle_message(const IncarnationId& controller, ForwarderMessage
   if (body.has_steering_update()) {
     apply_update(body.steering_update(), std::move(message.networks), current_time);
   }
+  if (body.has_sibling_message()) {
+    node_links_.introduce_frontend(body.sibling_message().request().frontend());
+  }
   if (body.has_ike_datagram()) packet_router_.send_ike_datagram(body.ike_datagram());
   if (body.has_path_check_request()) {
     if (auto response = packet_router_.check_path(body.path_check_request())) {

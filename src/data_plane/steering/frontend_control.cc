@@ -34,6 +34,8 @@ FrontendControl::FrontendControl(EventLoop& loop, Transport& transport,
     controllers_.advance_time(loop_.get_time());
     select_publisher();
     send_subscription(/*is_periodic=*/true);
+    siblings_.handle_heartbeat(
+        {has_responsive_controller(), has_unresponsive_node_, &subscription_});
   });
 }
 
@@ -43,7 +45,12 @@ void FrontendControl::handle_message(const Member& sender, const proto::ControlM
   } else if (message.has_steer_command()) {
     // Until its first update, the controller may be using a store that was rolled back.
     if (controllers_.get_lag(sender.incarnation) == Duration::max()) return;
+    for (const proto::TunnelTarget& target : message.steer_command().targets()) {
+      siblings_.get_table().apply_target(target);
+    }
     send_to_forwarder_(sender.incarnation, message);
+  } else if (message.has_sibling_message()) {
+    if (!has_responsive_controller()) siblings_.handle_message(sender, message.sibling_message());
   } else if (message.has_ike_datagram() || message.has_path_check_request()) {
     send_to_forwarder_(sender.incarnation, message);
   }
@@ -52,6 +59,7 @@ void FrontendControl::handle_message(const Member& sender, const proto::ControlM
 void FrontendControl::handle_events(ForwarderEvents events) {
   if (events.silent_owners) {
     send_status(*events.silent_owners, events.received_count);
+    has_unresponsive_node_ = events.responsive_node_count < events.node_count;
     subscription_.clear_failed_owners();
     for (const OwnerId& owner : events.failed_owners) {
       *subscription_.add_failed_owners() = to_proto(owner);
@@ -100,15 +108,46 @@ void FrontendControl::handle_update(const IncarnationId& controller,
   if (!subscription_.has_publisher()) select_publisher();
   if (!is_next_update(subscription_, update)) return;
 
-  proto::ControlMessage filtered_message = message;
-  vni_history_.filter_update(*filtered_message.mutable_steering_update());
-  send_to_forwarder_(controller, filtered_message);
+  awaits_admission_ &= !update.is_member();
+  apply_update(controller, message);
   is_table_complete_ = update.is_complete();
   subscription_.set_revision(update.revision());
   if (update.is_complete()) subscription_.set_complete_revision(update.revision());
   subscription_.set_stream_id(update.stream_id());
   subscription_.set_sequence_number(update.sequence_number());
   send_subscription(/*is_periodic=*/false);
+}
+
+void FrontendControl::apply_update(const IncarnationId& sender, proto::ControlMessage message) {
+  if (awaits_admission_) message.mutable_steering_update()->set_is_member(true);
+  vni_history_.filter_update(*message.mutable_steering_update());
+  siblings_.get_table().apply_update(message.steering_update());
+  send_to_forwarder_(sender, message);
+}
+
+// The revision and the mark let a controller notice that the store has lost what the table shows.
+// Its stream then names every entry again.
+void FrontendControl::apply_sibling_update(proto::SteeringUpdate update) {
+  awaits_admission_ = true;
+  if (subscription_.stream_id() != 0) renew_subscription();
+  subscription_.set_revision(std::max(subscription_.revision(), update.revision()));
+  if (update.history_mark().revision() > subscription_.history_mark().revision()) {
+    *subscription_.mutable_history_mark() = update.history_mark();
+  }
+  proto::ControlMessage message;
+  *message.mutable_steering_update() = std::move(update);
+  apply_update(/*sender=*/{}, std::move(message));
+}
+
+void FrontendControl::introduce_frontend(const proto::FrontendRecord& sibling) {
+  proto::ControlMessage message;
+  *message.mutable_sibling_message()->mutable_request()->mutable_frontend() = sibling;
+  send_to_forwarder_(/*controller=*/{}, message);
+}
+
+void FrontendControl::restore_vni_history(const std::string& saved_state) {
+  vni_history_ = VniHistory(saved_state);
+  siblings_.refuse_tables();
 }
 
 void FrontendControl::select_publisher() {

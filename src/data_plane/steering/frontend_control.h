@@ -2,6 +2,7 @@
 
 #include "data_plane/steering/controller_tracker.h"
 #include "data_plane/steering/forwarder_events.h"
+#include "data_plane/steering/sibling_recovery.h"
 #include "data_plane/steering/vni_history.h"
 #include "shared/common/event_loop.h"
 #include "shared/packet/drop_reason.h"
@@ -12,7 +13,7 @@ namespace ipsecgw {
 // A front end's logic on its control thread. It follows the steering updates of one responsive
 // controller, reports the front end's status and passes messages to and from the Forwarder, which
 // keeps forwarding when no controller answers.
-class FrontendControl {
+class FrontendControl final : private SiblingRecovery::Listener {
  public:
   // Must lead to Forwarder::handle_message(), reliably and in order.
   using ForwarderChannel =
@@ -28,7 +29,10 @@ class FrontendControl {
   // Sets whether the front end could take over another's traffic, which its statuses report.
   void set_ready(bool is_ready);
 
-  [[nodiscard]] VniHistory& get_vni_history() { return vni_history_; }
+  [[nodiscard]] const VniHistory& get_vni_history() const { return vni_history_; }
+  // saved_state is that of an incarnation which has left its generation. A sibling may still be in
+  // that generation, so only a controller may send the table.
+  void restore_vni_history(const std::string& saved_state);
 
   [[nodiscard]] bool has_responsive_controller() const {
     return !controllers_.get_responsive_controllers().empty();
@@ -43,6 +47,9 @@ class FrontendControl {
 
  private:
   void handle_update(const IncarnationId& controller, const proto::ControlMessage& message);
+  void apply_update(const IncarnationId& sender, proto::ControlMessage message);
+  void apply_sibling_update(proto::SteeringUpdate update) override;
+  void introduce_frontend(const proto::FrontendRecord& sibling) override;
   // Replaces a publisher that lags, if another controller is responsive.
   void select_publisher();
   void renew_subscription();
@@ -60,6 +67,9 @@ class FrontendControl {
   ControllerTracker controllers_;
   VniHistory vni_history_;
   proto::SteeringSubscription subscription_;
+  SiblingRecovery siblings_{loop_, transport_, frontend_, timings_, *this};
+  bool has_unresponsive_node_ = true;
+  bool awaits_admission_ = false;  // It forwards as a member on a sibling's word.
   Revision publisher_revision_ = 0;
   Revision required_revision_ = 0;
   bool is_table_complete_ = false;

@@ -191,6 +191,13 @@ TimePoint NodeLinks::poll_nodes(SteeringTable& table, TimePoint current_time) {
   return poller_.get_deadline();
 }
 
+void NodeLinks::introduce_frontend(const proto::FrontendRecord& frontend) {
+  proto::FailurePoll message;
+  *message.add_new_frontends() = frontend;
+  for (const auto& [owner, node] : nodes_)
+    write_failover_message(port_, node.workers.front(), message);
+}
+
 void NodeLinks::probe_for_loss(const OwnerId& owner, TimePoint current_time) {
   const LivenessTimings& timings = liveness_.get_timings();
   Node& node = nodes_.at(owner);

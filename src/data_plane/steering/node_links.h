@@ -43,6 +43,8 @@ class NodeLinks final : public SteeringTable::Listener {
   [[nodiscard]] Expected<void, DropReason> handle_failure_report(const ReceivedRecord& record);
   // Runs the pre-vote, removes the failed nodes from table, and returns when to call it again.
   [[nodiscard]] TimePoint poll_nodes(SteeringTable& table, TimePoint current_time);
+  // Asks every node to accept frontend.
+  void introduce_frontend(const proto::FrontendRecord& frontend);
   void cancel_announcement(const OwnerId& owner) { poller_.cancel_announcement(owner); }
 
   // Returns the owners with a worker that has not answered for failure_timeout, or with a lossy

@@ -38,6 +38,7 @@ std::vector<Vni> SteeringTable::apply_update(const proto::SteeringUpdate& update
   std::vector<Vni> removed_vnis(update.removed_vnis().begin(), update.removed_vnis().end());
   for (const Vni vni : removed_vnis) remove_network(vni);
   for (const TunnelIndex index : update.removed_tunnel_indexes()) remove_tunnel(index);
+  for (const proto::Id128& owner : update.failed_owners()) fail_node(to_owner_id(owner));
   for (const proto::SteeringNode& node : update.nodes()) set_node(node);
   for (auto& network : networks) {
     const Vni vni = network.first;

@@ -31,6 +31,20 @@ void add_controller_fields(const ClusterLayout& cluster, const ProcessLayout& pr
   file["api"]["endpoint"] = process.get_endpoint(ProcessPort::rest_api).to_string();
 }
 
+// The first few of the group, so that a large group's files do not change when it grows.
+void add_sibling_fields(const ClusterLayout& cluster, const ProcessLayout& process, Json& file) {
+  constexpr std::size_t max_sibling_count = 8;
+  file["control_endpoint"] = process.get_endpoint(ProcessPort::rpc).to_string();
+  for (const ProcessLayout& sibling : cluster) {
+    if (sibling.role != ProcessRole::frontend || sibling.name == process.name ||
+        sibling.frontend_group != process.frontend_group) {
+      continue;
+    }
+    file["siblings"].push_back(sibling.get_endpoint(ProcessPort::rpc).to_string());
+    if (file["siblings"].size() == max_sibling_count) break;
+  }
+}
+
 void add_store_fields(const ClusterLayout& cluster, const ProcessLayout& process, Json& file) {
   file["data_directory"] = "../data/" + process.name;
   for (const ProcessLayout& member : cluster) {
@@ -82,6 +96,7 @@ Json make_role_file(const ClusterLayout& cluster, const ProcessLayout& process) 
   } else {
     file["address"] = process.data_address.to_string();
   }
+  if (process.role == ProcessRole::frontend) add_sibling_fields(cluster, process, file);
   return file;
 }
 

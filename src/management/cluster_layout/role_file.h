@@ -19,6 +19,7 @@ struct ProcessLayout {
   std::string failure_domain;
   IpAddress data_address;   // Of its links and ledger.
   Endpoint first_endpoint;  // Of its block of TCP ports.
+  std::string frontend_group;
 
   [[nodiscard]] Endpoint get_endpoint(ProcessPort port) const;
 };

@@ -35,7 +35,8 @@ ProcessLayout make_process_layout(const InventoryMachine& machine, ProcessRole r
           .name = fmt::format("{}-{}", get_process_role_name(role), machine.name),
           .failure_domain = machine.failure_domain,
           .data_address = machine.address,
-          .first_endpoint = {machine.address, first_ports.at(static_cast<std::size_t>(role))}};
+          .first_endpoint = {machine.address, first_ports.at(static_cast<std::size_t>(role))},
+          .frontend_group = machine.frontend_group ? machine.frontend_group->name : ""};
 }
 
 void set_edge_fields(const InventoryGroup& group, const IpAddress& machine_address,

@@ -48,6 +48,8 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
         on_other_generation_(options.on_other_generation),
         generations_(options.generations),
         on_hello_(options.on_hello),
+        tls_(options.member.tls),
+        siblings_(options.siblings),
         warning_timer_(loop) {}
 
   ~GrpcTransport() override {
@@ -97,11 +99,26 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
     }
   }
 
+  void send_to_siblings(const proto::ControlMessage& message) override {
+    for (const Endpoint& endpoint : siblings_) {
+      if (channels_.contains(endpoint)) continue;
+      channels_[endpoint] = create_tls_channel(endpoint, tls_, "frontend", keepalive_interval_ms,
+                                               default_max_backoff_ms);
+      connect_stream(endpoint);
+    }
+    for (const auto& [stream, connection] : connections_) {
+      if (connection.server_endpoint && connection.peer &&
+          connection.peer->role == Role::frontend) {
+        stream->send_message(message);
+      }
+    }
+  }
+
  private:
   struct Connection {
     std::shared_ptr<ControlStream> stream;
-    std::optional<Endpoint> controller_endpoint;  // Set if this process is the client.
-    std::optional<Member> peer;                   // Set by the peer's Hello.
+    std::optional<Endpoint> server_endpoint;  // Set if this process is the client.
+    std::optional<Member> peer;               // Set by the peer's Hello.
   };
 
   // Two controllers each connect to the other, so a peer can have several streams. The newest is
@@ -141,19 +158,20 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
 
   void connect_stream(const Endpoint& endpoint) {
     const auto stream = ControlStream::connect_stream(*queue_, *this, channels_.at(endpoint));
-    connections_[stream.get()] = {.stream = stream, .controller_endpoint = endpoint};
+    connections_[stream.get()] = {.stream = stream, .server_endpoint = endpoint};
   }
 
   void log_missing_connections() const {
     for (const auto& [stream, connection] : connections_) {
-      if (connection.controller_endpoint && !connection.peer) {
-        log_warning("no connection to controller {}", connection.controller_endpoint->to_string());
+      if (connection.server_endpoint && !connection.peer &&
+          std::ranges::count(siblings_, *connection.server_endpoint) == 0) {
+        log_warning("no connection to controller {}", connection.server_endpoint->to_string());
       }
     }
   }
 
   void handle_open(ControlStream& stream) override {
-    if (!connections_.at(&stream).controller_endpoint) {
+    if (!connections_.at(&stream).server_endpoint) {
       listener_->record_authenticated_peer(stream.get_peer_uri());
       accept_stream();
     }
@@ -177,7 +195,10 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
       return stream.close_stream();
     }
     for (const proto::ControlMessage& message : envelope.messages()) {
-      if (is_message_permitted(connection.peer->role, message.body_case())) {
+      const bool has_controller_end =
+          local_member_.role == Role::controller || connection.peer->role == Role::controller;
+      if (has_controller_end != message.has_sibling_message() &&
+          is_message_permitted(connection.peer->role, message.body_case())) {
         handler_(*connection.peer, message);
       } else {
         log_warning("ignoring message of kind {}, which the role of '{}' may not send",
@@ -199,7 +220,7 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
       RETURN_IF_ERROR(parse_role(connection.stream->get_peer_common_name()));
       on_hello_(envelope.hello());
     }
-    if (cluster_generation_ == 0) {
+    if (cluster_generation_ == 0 && connection.server_endpoint) {
       cluster_generation_ = envelope.cluster_generation();
       generations_ = envelope.hello().generations();
     }
@@ -254,7 +275,7 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
         }
       }
     }
-    if (const auto endpoint = connection.controller_endpoint) {
+    if (const auto endpoint = connection.server_endpoint) {
       loop_.post_delayed_task(
           reconnect_delay, scope_.bind_callback([this, endpoint] { connect_stream(*endpoint); }));
     }
@@ -266,6 +287,8 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
   Task on_other_generation_;
   proto::GenerationReport generations_;
   std::function<void(const proto::Hello&)> on_hello_;
+  TlsCredentials tls_;
+  std::vector<Endpoint> siblings_;
   MessageHandler handler_ = [](const Member&, const proto::ControlMessage&) {};
   // gRPC requires the service and the queue to outlive the server.
   grpc::AsyncGenericService service_;

@@ -17,8 +17,8 @@ struct GrpcTransportOptions {
   Role role = Role::node;
   IncarnationId incarnation;
   MemberConfig member;
-  // Controllers only. Other roles adopt the generation of the first controller that they reach.
-  std::optional<Endpoint> listen_endpoint;
+  std::optional<Endpoint> listen_endpoint;  // Of a controller, or of a front end for its siblings.
+  // Controllers only. Other roles adopt the generation of the first peer that they connect to.
   std::uint64_t cluster_generation = 0;
   // Called on each refusal of a controller of another generation. A node or front end gets the call
   // for an earlier generation only if that is of another store, and only while it reaches no
@@ -28,6 +28,7 @@ struct GrpcTransportOptions {
   proto::GenerationReport generations;
   // Called for each authenticated peer, also if its generation is then refused.
   std::function<void(const proto::Hello&)> on_hello = [](const proto::Hello&) {};
+  std::vector<Endpoint> siblings;  // The listen_endpoint of other front ends.
 };
 
 // Connects to every controller in the background, and reconnects until it is destroyed.

@@ -14,6 +14,7 @@ bool is_message_permitted(Role sender_role, proto::ControlMessage::BodyCase kind
       return sender_role == Role::node;
     case Message::kFrontendStatus:
     case Message::kPathCheckResponse:
+    case Message::kSiblingMessage:
     case Message::kSteerAcknowledgement:
     case Message::kSteeringSubscription:
       return sender_role == Role::frontend;

@@ -27,6 +27,9 @@ class RelayingTransport final : public Transport {
   void set_message_handler(MessageHandler handler) override { handler_ = std::move(handler); }
   void send_message(const IncarnationId& recipient, proto::ControlMessage message) override;
   void send_to_controllers(const proto::ControlMessage& message) override;
+  void send_to_siblings(const proto::ControlMessage& message) override {
+    direct_->send_to_siblings(message);
+  }
   void expect_member(const IncarnationId& member) override;
   [[nodiscard]] bool may_be_reconnecting(const IncarnationId& member) const override;
 

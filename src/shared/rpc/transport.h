@@ -1,5 +1,5 @@
-// Control messages between processes. Controllers reach every process; nodes and front ends reach
-// only controllers.
+// Control messages between processes. Controllers reach every process; nodes reach only
+// controllers, and front ends also each other.
 #pragma once
 
 #include <functional>
@@ -38,6 +38,8 @@ class Transport {
   // Neither blocks or calls a handler before it returns. A controller also reaches itself.
   virtual void send_message(const IncarnationId& recipient, proto::ControlMessage message) = 0;
   virtual void send_to_controllers(const proto::ControlMessage& message) = 0;
+  // For a front end. The first call starts the connections.
+  virtual void send_to_siblings(const proto::ControlMessage& message) = 0;
 
   // Says that member should be sending to this process, so that a path to it can be sought.
   virtual void expect_member(const IncarnationId& /*member*/) {}

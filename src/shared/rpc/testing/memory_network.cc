@@ -26,13 +26,24 @@ class MemoryNetwork::MemoryTransport final : public Transport {
     }
   }
 
+  void send_to_siblings(const proto::ControlMessage& message) override {
+    for (const auto& [incarnation, transport] : network_.transports_) {
+      if (transport != this && transport->member_.role == Role::frontend) {
+        transport->deliver_message(member_, message);
+      }
+    }
+  }
+
   [[nodiscard]] bool may_be_reconnecting(const IncarnationId& /*member*/) const override {
     return network_.is_reconnecting_;
   }
 
  private:
   void deliver_message(const Member& sender, proto::ControlMessage message) {
-    if (sender.role != Role::controller && member_.role != Role::controller) return;
+    if (sender.role != Role::controller && member_.role != Role::controller &&
+        !message.has_sibling_message()) {
+      return;
+    }
     if (network_.rewriter_) network_.rewriter_(message);
     for (const Duration delay : network_.policy_(sender, member_, message)) {
       loop_.post_delayed_task(delay, scope_.bind_callback([this, sender, message] {
