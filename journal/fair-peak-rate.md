@@ -21,6 +21,9 @@ The split errs upward, by at most 2.2%, and the balance removes that.
 
 The balance integrates each worker's latest rate, not its byte counts. A lost or late report then changes nothing, whereas counts that arrive after a stall look like a burst.
 
+The first version subtracted each report's committed traffic from the peak rate, and stopped at zero. At two packets a second, a report shows either none or 1.6 times a peak rate of 25 kbit/s,
+so that overstated the rest, and `test_steady_traffic_stays_within_a_small_peak_rate` failed. The limit of zero now applies to a moving average.
+
 An idle tenant's fair rate is its whole peak rate, or a single tunnel could not start. So all tunnels can burst together. An earlier attempt of this kind averaged four times the rate.
 With a debt of over 1 s, the fair rate therefore rises by only 10% in each round. In the fluid model of `FairRateControllerTest`, 1,000 random phases of up to eight times the rate give a worst minute of 1.047 times the rate.
 
@@ -44,6 +47,11 @@ A division at each move was first limited to listed tunnels. A tenant with only 
 
 It used to be compared with the tunnel's peak rate first. It now passes on its commitment alone, and only charges the other bucket. Charging that bucket later, at the first excess,
 would save 12 bytes. But the time of those packets is then unknown, which either doubles the burst or drops packets below the rate. Both buckets and the counts take 56 bytes.
+
+## Measured
+
+On three nodes, nine tunnels offered five times a peak rate of 4 Mbit/s for 60 s, in one run. The mean was 1.008 times that rate: 1.049 in the first 10 s, and 0.999 to 1.001 afterwards.
+The eight busy tunnels got 475 kbit/s each, and one with 200 kbit/s lost no packet.
 
 ## Cost
 

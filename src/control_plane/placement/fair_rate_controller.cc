@@ -35,15 +35,19 @@ double FairRateController::update_fair_rate(const PeakLimits& limits, const Peak
     balance_bits_ = 0;
     peak_rate_ = limits.peak_rate;
   }
-  const double allowed_rate = std::max(peak_rate_ - totals.committed_rate, 0.0);
-  if (current_time > balance_time_) {
-    const double seconds = to_seconds(std::min(current_time - balance_time_, report_lifetime));
-    balance_bits_ =
-        std::clamp(balance_bits_ + (allowed_rate - totals.forwarded_excess_rate) * seconds,
-                   -max_debt_seconds * peak_rate_, max_credit_seconds * peak_rate_);
-    balance_time_ = current_time;
-  }
-  const double shared_rate = std::min(limits.shared_rate, allowed_rate);
+  const double seconds =
+      to_seconds(std::clamp<Duration>(current_time - balance_time_, 0s, report_lifetime));
+  balance_time_ = std::max(balance_time_, current_time);
+  mean_committed_rate_ +=
+      (totals.committed_rate - mean_committed_rate_) * seconds / to_seconds(report_lifetime);
+  // Own commitments that exceed the peak rate cause no debt.
+  const double unused_rate = std::max(peak_rate_, mean_committed_rate_) - totals.committed_rate -
+                             totals.forwarded_excess_rate;
+  balance_bits_ = std::clamp(balance_bits_ + unused_rate * seconds, -max_debt_seconds * peak_rate_,
+                             max_credit_seconds * peak_rate_);
+  const double allowed_rate = std::max(peak_rate_ - mean_committed_rate_, 0.0);
+  const double shared_rate =
+      std::min(limits.shared_rate, std::max(peak_rate_ - totals.committed_rate, 0.0));
   const double total_rate = std::max({allowed_rate + balance_bits_ / repayment_seconds,
                                       min_rate_fraction * allowed_rate, shared_rate});
   double fair_rate = totals.demands.compute_fair_rate(total_rate);

@@ -35,6 +35,8 @@ class FairRateController {
   double peak_rate_ = 0;
   double balance_bits_ = 0;  // Negative for a debt.
   TimePoint balance_time_;   // The balance covers the time until then.
+  // A moving average. At a few packets a second, single reports exceed the peak rate.
+  double mean_committed_rate_ = 0;
   double fair_rate_ = 0;
 };
 

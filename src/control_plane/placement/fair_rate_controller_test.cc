@@ -131,6 +131,16 @@ TEST_F(FairRateControllerTest, RandomDemandOfUpToEightTimesThePeakRateStaysWithi
   EXPECT_LE(compute_max_minute_mean(), 1.1);
 }
 
+TEST_F(FairRateControllerTest, CommittedTrafficInBurstsAboveThePeakRateCountsInFull) {
+  create_tunnels(1);
+  double mean = 0;
+  for (int index = 0; index < 300; ++index) {
+    committed_rate_ = index % 5 % 2 == 1 ? 1.6 * test_peak_rate : 0;
+    mean += run_workload(share_interval, [](std::size_t, Duration) { return 8.0; }) / 300;
+  }
+  EXPECT_NEAR(mean, 1, 0.02);
+}
+
 TEST_F(FairRateControllerTest, LargerSurgeIsRepaid) {
   create_tunnels(30);
   EXPECT_NEAR(run_workload(60s, [](std::size_t, Duration) { return 1.0; }), 1, 0.02);
