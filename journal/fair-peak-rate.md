@@ -55,5 +55,6 @@ The eight busy tunnels got 475 kbit/s each, and one with 200 kbit/s lost no pack
 
 ## Cost
 
-- Each move adds a burst to a tunnel's own `peak_rate`. Only an operator or the scheduler moves tunnels. The tenant's balance repays it.
+- Each move adds a burst to a tunnel's own `peak_rate`. Only an operator or the scheduler moves tunnels. The tenant's balance repays it, but never from a commitment.
+  The simulator found a mean of 1.12 with about 36 moves a minute. A tenant whose shared commitment equals its peak rate keeps those bursts, and the manual says so.
 - Without a scheduler, the fair rate follows neither the demand nor an extra rate's period.

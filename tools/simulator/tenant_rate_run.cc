@@ -1,6 +1,7 @@
 #include "simulator/tenant_rate_run.h"
 
 #include "control_plane/scheduler/testing/admin_requests.h"
+#include "shared/capacity/traffic_rate.h"
 
 namespace ipsecgw::simulator {
 namespace {
@@ -19,14 +20,18 @@ double measure_delivered_rate(Simulation& simulation, const Task& run_phase) {
          2 / to_seconds(simulation.cluster.loop.get_time() - start_time);
 }
 
-void move_tunnel_until(Simulation& simulation, TunnelId id, TimePoint end_time) {
+// Returns the number of moves.
+int move_tunnel_until(Simulation& simulation, TunnelId id, TimePoint end_time) {
+  int move_count = 0;
   Cluster& cluster = simulation.cluster;
   while (cluster.loop.get_time() < end_time && !cluster.trace.has_violation()) {
     const std::string& node = cluster.sampler.sample_element(cluster.nodes).get_name();
     cluster.submit_request(make_move_tunnel(TunnelFleet::get_tunnel_name(id), node),
                            [](const Expected<void>& /*outcome*/) {});
     simulation.run_for(cluster.sampler.sample_log_uniform(300ms, 5s));
+    ++move_count;
   }
+  return move_count;
 }
 
 }  // namespace
@@ -56,30 +61,35 @@ RunResult run_tenant_rates(Simulation& simulation,
                           static_cast<std::uint64_t>(peak_rate * sampler.sample_value({0.1, 0.8})),
                       .packets_per_second = 1000}});
   simulation.wait_for_convergence();
+  const double shared_rate = sampler.sample_value({0.0, peak_rate});
   simulation.fleet.apply_change(
-      make_tenant_rates_request(id,
-                                static_cast<std::uint64_t>(sampler.sample_value({0.0, peak_rate})),
+      make_tenant_rates_request(id, static_cast<std::uint64_t>(shared_rate),
                                 static_cast<std::uint64_t>(peak_rate)),
       [] {});
   simulation.run_for(3s);
 
+  int move_count = 0;
   const auto run_with_moves = [&](Duration duration, bool has_fault) {
     return measure_delivered_rate(simulation, [&] {
       const TimePoint end_time = cluster.loop.get_time() + duration;
       if (has_fault) inject_fault(simulation);
-      move_tunnel_until(simulation, id, end_time);
+      move_count += move_tunnel_until(simulation, id, end_time);
     });
   };
   const double allowed_rate = std::min(peak_rate, rate_test_bit_rate);
   // Half of the promised minute is stricter, and cheaper.
   const double first_rate = run_with_moves(15s, /*has_fault=*/false);
   const double second_rate = run_with_moves(15s, /*has_fault=*/true);
+  // No debt is repaid from a commitment, so the burst of each move then remains.
+  const double burst_ratio =
+      shared_rate == 0 ? 0 : move_count * to_seconds(rate_burst_duration) / 30;
   cluster.trace.count_event("runs under a tenant's peak rate");
   if (first_rate < (peak_rate > rate_test_bit_rate ? 0.995 : 0.95) * allowed_rate ||
-      (first_rate + second_rate) / 2 > 1.1 * allowed_rate) {
-    cluster.trace.report_violation("peak rate",
-                                   "delivered {:.0f} and {:.0f} bit/s with peak_rate={}",
-                                   first_rate, second_rate, peak_rate);
+      (first_rate + second_rate) / 2 > (1.1 + burst_ratio) * allowed_rate) {
+    cluster.trace.report_violation(
+        "peak rate",
+        "delivered {:.0f} and {:.0f} bit/s with peak_rate={}, committed_rate={} and {} moves",
+        first_rate, second_rate, peak_rate, shared_rate, move_count);
   }
   return simulation.finish_run();
 }
