@@ -80,9 +80,11 @@ RunResult run_tenant_rates(Simulation& simulation,
   // Half of the promised minute is stricter, and cheaper.
   const double first_rate = run_with_moves(15s, /*has_fault=*/false);
   const double second_rate = run_with_moves(15s, /*has_fault=*/true);
-  // No debt is repaid from a commitment, so the burst of each move then remains.
-  const double burst_ratio =
-      shared_rate == 0 ? 0 : move_count * to_seconds(rate_burst_duration) / 30;
+  // No debt is repaid from a commitment, so the burst of each move then remains. The buckets of the
+  // commitment and of the fair rate each pass one packet beyond it.
+  const double burst_seconds =
+      to_seconds(rate_burst_duration) + 2 * 8 * rate_test_packet_size / peak_rate;
+  const double burst_ratio = shared_rate == 0 ? 0 : move_count * burst_seconds / 30;
   cluster.trace.count_event("runs under a tenant's peak rate");
   if (first_rate < (peak_rate > rate_test_bit_rate ? 0.995 : 0.95) * allowed_rate ||
       (first_rate + second_rate) / 2 > (1.1 + burst_ratio) * allowed_rate) {
