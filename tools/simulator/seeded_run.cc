@@ -10,6 +10,7 @@
 #include "simulator/site_faults.h"
 #include "simulator/store_rollbacks.h"
 #include "simulator/tenant_rate_run.h"
+#include "simulator/witness_loss_run.h"
 #include "simulator/workload.h"
 
 namespace ipsecgw::simulator {
@@ -142,6 +143,11 @@ RunResult run_seed(std::uint64_t seed, bool is_verbose) {
     options.is_verbose = is_verbose;
     Simulation simulation(options);
     return run_tenant_rates(simulation, inject_isolated_fault);
+  }
+  if (seed % 32 == 27) {
+    ClusterOptions options = sample_cluster_options(seed, /*is_redundant=*/true);
+    options.is_verbose = is_verbose;
+    return run_with_witness_losses(options);
   }
   if (seed % 16 == 2) return run_with_site_fault(seed, is_verbose);
   if (seed % 16 == 10) return run_with_outside_link_fault(seed, is_verbose);

@@ -87,7 +87,8 @@ void StoreMonitor::check_change(const OwnerId& owner, const proto::NodeRecord& p
   const bool has_new_witnesses =
       current.witness_set().generation() != previous.witness_set().generation();
   const bool is_failed = current.state() >= proto::OWNER_STATE_FAILED;
-  if (failed_owners_.contains(owner) && (!is_failed || has_new_witnesses)) {
+  if (failed_owners_.contains(owner) &&
+      (!is_failed || current.witness_set().generation() < previous.witness_set().generation())) {
     trace_.report_violation(
         "failure finality", "the failed owner {} of {} is now {} with witness generation {}",
         owner.to_string(), current.node().name(), proto::OwnerState_Name(current.state()),

@@ -158,9 +158,11 @@ class ControllerProcess {
 
   // control_endpoint may have the wildcard address, which no node can send to.
   void start_witness() {
-    std::vector<Endpoint> addresses = config_.member.controllers;
-    addresses.insert(addresses.begin(), config_.control_endpoint);
-    auto result = start_tie_breaker(loop_, *context_, addresses, config_.member.failure_timeout);
+    std::vector<Endpoint> endpoints{config_.control_endpoint};
+    for (const Endpoint& endpoint : config_.member.controllers) {
+      if (endpoint.port == config_.control_endpoint.port) endpoints.push_back(endpoint);
+    }
+    auto result = start_tie_breaker(loop_, *context_, endpoints, config_.member.failure_timeout);
     if (!result) log_warning("this controller is no witness: {error}", result.error().to_string());
     tie_breaker_ = result.value_or(nullptr);
   }

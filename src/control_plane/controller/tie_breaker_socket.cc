@@ -64,10 +64,10 @@ class TieBreakerSocket final : public DatagramOutput {
 }  // namespace
 
 Expected<std::shared_ptr<void>> start_tie_breaker(AsioEventLoop& loop, ControllerContext& context,
-                                                  std::span<const Endpoint> addresses,
+                                                  std::span<const Endpoint> endpoints,
                                                   Duration failure_timeout) {
-  for (const auto& [address, port] : addresses) {
-    const UdpProtocol::endpoint local = to_udp_endpoint({address, 0});
+  for (const Endpoint& endpoint : endpoints) {
+    const UdpProtocol::endpoint local = to_udp_endpoint(endpoint);
     UdpProtocol::socket socket(loop.get_io_context());
     boost::system::error_code error;
     if (local.address().is_unspecified() || socket.open(local.protocol(), error) ||
@@ -75,12 +75,11 @@ Expected<std::shared_ptr<void>> start_tie_breaker(AsioEventLoop& loop, Controlle
       continue;
     }
     fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
-    const Endpoint endpoint{address, socket.local_endpoint().port()};
     return std::make_shared<TieBreakerSocket>(std::move(socket), endpoint, context,
                                               failure_timeout);
   }
   return make_error(ErrorCode::unavailable,
-                    "no UDP socket can be bound to the address of control_endpoint or controllers");
+                    "no UDP socket can be bound to the address and port of control_endpoint");
 }
 
 }  // namespace ipsecgw

@@ -8,11 +8,11 @@
 
 namespace ipsecgw {
 
-// Runs a TieBreaker on loop, with an ephemeral UDP port on the first of addresses that is local,
+// Runs a TieBreaker on loop, with a UDP socket on the first of endpoints that is local,
 // until the result is destroyed. loop and context must outlive it.
 [[nodiscard]] Expected<std::shared_ptr<void>> start_tie_breaker(AsioEventLoop& loop,
                                                                 ControllerContext& context,
-                                                                std::span<const Endpoint> addresses,
+                                                                std::span<const Endpoint> endpoints,
                                                                 Duration failure_timeout);
 
 }  // namespace ipsecgw

@@ -53,6 +53,12 @@ bool LedgerSealer::has_seal_quorum() const {
 }
 
 bool LedgerSealer::can_reach_seal_quorum(const OwnersByName& live_owners) const {
+  // An owner that runs gives up its counters when the scheduler has evicted its witnesses.
+  const proto::NodeRecord& record = *context_.state.nodes.find_record(owner_);
+  const auto successor = live_owners.find(record.node().name());
+  const bool has_rejoined = successor != live_owners.end() &&
+                            get_incarnation(*context_.state.nodes.find_record(successor->second)) ==
+                                get_incarnation(record);
   std::size_t possible_count = 0;
   for (const proto::Witness& witness : witness_set_.witnesses()) {
     const IncarnationId incarnation = to_incarnation_id(witness.incarnation());
@@ -60,8 +66,10 @@ bool LedgerSealer::can_reach_seal_quorum(const OwnersByName& live_owners) const 
     const bool has_restarted =
         live_owner != live_owners.end() &&
         get_incarnation(*context_.state.nodes.find_record(live_owner->second)) != incarnation;
+    const bool is_abandoned =
+        has_rejoined && live_owner == live_owners.end() && !witness.is_tie_breaker();
     if (sealed_witnesses_.contains(incarnation) ||
-        (!has_restarted && !witnesses_without_ledger_.contains(incarnation))) {
+        (!has_restarted && !is_abandoned && !witnesses_without_ledger_.contains(incarnation))) {
       ++possible_count;
     }
   }

@@ -20,6 +20,8 @@ class LedgerSealer {
   LedgerSealer(ControllerContext& context, const OwnerId& owner, const LivenessTimings& timings,
                Duration current_time);
 
+  [[nodiscard]] std::uint64_t get_witness_generation() const { return witness_set_.generation(); }
+
   // Asks the witnesses that have not answered, unless it did so recently.
   void send_requests(Duration current_time);
   void handle_response(const IncarnationId& witness, const proto::SealResponse& response);

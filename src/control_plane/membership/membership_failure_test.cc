@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
-#include <limits>
 
 #include "control_plane/membership/node_records.h"
 #include "control_plane/scheduler/testing/membership_cluster.h"
@@ -293,38 +292,73 @@ TEST_F(MembershipFailureTest, ReplacesWitnessThatOnlyItsOwnerCannotReach) {
   EXPECT_LE(state.get_revision(), revision + 6);
 }
 
-TEST_F(MembershipFailureTest, OnlyAStatusThatHasSeenAProposalReplacesIt) {
-  ASSERT_TRUE(start_pool(6, 6));
-  const OwnerId owner = nodes["node-0"]->get_owner();
-  const proto::WitnessSet original_set = get_record("node-0").witness_set();
-  proto::Id128 silent_witness = original_set.witnesses(0).incarnation();
-  Revision max_directive_revision = std::numeric_limits<Revision>::max();
-  control_network.set_message_rewriter([&](proto::ControlMessage& message) {
-    if (!message.has_node_status() || to_owner_id(message.node_status().owner()) != owner) return;
-    proto::NodeStatus& status = *message.mutable_node_status();
-    status.clear_ready_witness_generation();  // Prevents the adoption of any proposal.
-    *status.add_silent_witnesses() = silent_witness;
-    status.set_directive_revision(
-        std::min<Revision>(status.directive_revision(), max_directive_revision));
-  });
-  ASSERT_TRUE(loop.run_until([&] { return has_proposal(get_record("node-0")); }, 1s));
-  const proto::WitnessSet proposal = get_record("node-0").proposed_witness_set();
-  const Revision proposal_revision = state.nodes.find_entry(owner)->mod_revision;
+class ControlOutageTest : public MembershipFailureTest {
+ protected:
+  void set_scheduler_reachable(bool is_reachable) {
+    control_network.set_delivery_policy([is_reachable](const auto&...) {
+      return std::vector<Duration>(is_reachable ? 1 : 0, 100us);
+    });
+  }
 
-  silent_witness = proposal.witnesses(0).incarnation();
-  max_directive_revision = proposal_revision - 1;
+  // Ends the process of one of node-0's witnesses, a stored one if any is left.
+  void kill_witness() {
+    std::vector<std::string> names = get_witness_names("node-0");
+    for (const auto& witness : nodes["node-0"]->get_witness_set().witnesses())
+      names.push_back(witness.name());
+    nodes.erase(
+        *std::ranges::find_if(names, [&](const auto& name) { return nodes.contains(name); }));
+  }
+
+  bool has_running_witnesses() {
+    const auto& witnesses = nodes["node-0"]->get_witness_set().witnesses();
+    return witnesses.size() >= 2 && std::ranges::all_of(witnesses, [&](const auto& witness) {
+             return nodes.contains(witness.name());
+           });
+  }
+};
+
+TEST_F(ControlOutageTest, OwnerReplacesEveryStoredWitnessAndItsLedgerIsFoundAfterItsDeath) {
+  ASSERT_TRUE(start_pool(9, 9));
+  const OwnerId owner = place_tunnel("node-0", 2);
   loop.run_for(1s);
-  ASSERT_EQ(get_record("node-0").proposed_witness_set().generation(), proposal.generation());
-
-  max_directive_revision = proposal_revision;
+  set_scheduler_reachable(false);
+  for (int count = 0; count < 3; ++count) {
+    kill_witness();
+    ASSERT_TRUE(loop.run_until([this] { return has_running_witnesses(); }, 1s));
+    ASSERT_EQ(nodes["node-0"]->get_owner(), owner);
+  }
+  nodes.erase("node-0");
   loop.run_for(1s);
-  const proto::WitnessSet replacement = get_record("node-0").proposed_witness_set();
-  EXPECT_GT(replacement.generation(), proposal.generation());
-  EXPECT_FALSE(contains_witness(replacement, to_incarnation_id(silent_witness)));
 
-  control_network.set_message_rewriter({});
-  EXPECT_TRUE(wait_until_stable());
-  EXPECT_TRUE(state.is_owner_active(owner));
+  set_scheduler_reachable(true);
+  start_scheduler();
+
+  ASSERT_TRUE(wait_for_state(owner, OWNER_STATE_SEALED, 3s));
+  EXPECT_THAT(get_sealed_marks(owner), ElementsAre(1, 2));
+}
+
+TEST_F(ControlOutageTest, OwnerLeavesADeadDomainQuicklyAndReturnsToIt) {
+  ASSERT_TRUE(start_pool(30, 3));
+  place_tunnel("node-0");
+  loop.run_for(1s);
+  set_scheduler_reachable(false);
+  const auto set_domain_paused = [this](bool is_paused) {
+    for (int index = 1; index < 30; index += 3)
+      nodes[fmt::format("node-{}", index)]->get_ledger().set_paused(is_paused);
+  };
+  const auto has_witness_in_domain = [this] {
+    return std::ranges::any_of(
+        nodes["node-0"]->get_witness_set().witnesses(), [&](const auto& witness) {
+          return get_record(witness.name()).node().failure_domain() == "rack-1";
+        });
+  };
+
+  set_domain_paused(true);
+  ASSERT_TRUE(loop.run_until([&] { return !has_witness_in_domain(); }, 700ms));
+  EXPECT_EQ(nodes["node-0"]->get_witness_set().witnesses_size(), 3);
+
+  set_domain_paused(false);
+  EXPECT_TRUE(loop.run_until(has_witness_in_domain, 4s));
 }
 
 TEST_F(MembershipFailureTest, SuccessorThatFirstHearsACutOffNodeLeavesItItsWitnesses) {

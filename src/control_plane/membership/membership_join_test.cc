@@ -155,7 +155,7 @@ TEST_F(MembershipJoinTest, DrainReplacesWitnessAndFreesLedgers) {
 
   loop.run_for(1s);
   for (const std::string& name : drained_names) {
-    EXPECT_EQ(nodes[name]->get_ledger().get_witness().get_witnessed_owners().size(), 0);
+    EXPECT_EQ(nodes[name]->get_ledger().get_witness().get_entry_count(), 0);
     nodes.erase(name);
   }
   nodes.erase("node-0");

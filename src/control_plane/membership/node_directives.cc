@@ -1,5 +1,7 @@
 #include "control_plane/membership/node_directives.h"
 
+#include <set>
+
 #include "control_plane/membership/node_records.h"
 
 namespace ipsecgw {
@@ -42,9 +44,31 @@ void NodeDirectives::answer_status(const proto::NodeStatus& status) {
       entry == nullptr
           ? is_newer_than_name_change(status)
           : status.directive_revision() >= std::max(entry->mod_revision, broadcast_revision_) &&
+                (witness_directory_id_ == 0 ||
+                 status.witness_directory_id() == witness_directory_id_) &&
                 find_obsolete_owners(incarnation).empty() &&
                 !is_reported_by_joining_frontend(owner);
   if (!is_current) send_directive(incarnation, owner);
+}
+
+void NodeDirectives::set_witness_directory(const proto::WitnessDirectory& directory) {
+  std::string serialized = directory.SerializeAsString();
+  if (serialized == witness_directory_) return;
+  witness_directory_ = std::move(serialized);
+  witness_directory_id_ = std::hash<std::string>()(witness_directory_) | 1U;
+  std::set<IncarnationId> candidates;
+  for (const proto::WitnessCandidate& candidate : directory.candidates()) {
+    candidates.insert(to_incarnation_id(candidate.witness().incarnation()));
+  }
+  const auto is_listed = [&](const proto::Witness* witness) {
+    return candidates.contains(to_incarnation_id(witness->incarnation()));
+  };
+  for (const auto& [owner, entry] : context_.state.nodes.get_entries()) {
+    if (is_live(entry.record) &&
+        !std::ranges::all_of(get_required_witnesses(entry.record), is_listed)) {
+      send_directive(get_incarnation(entry.record), owner);
+    }
+  }
 }
 
 void NodeDirectives::request_port_probes(const IncarnationId& node) {
@@ -90,7 +114,7 @@ std::vector<OwnerId> NodeDirectives::find_obsolete_owners(const IncarnationId& w
   const auto* report = reports_.nodes.find_report(witness);
   if (report == nullptr) return owners;
   for (const proto::Id128& id : report->status.witnessed_owners()) {
-    if (is_ledger_obsolete(context_.state, to_owner_id(id), witness)) {
+    if (is_ledger_obsolete(context_.state, to_owner_id(id))) {
       owners.push_back(to_owner_id(id));
     }
   }
@@ -124,6 +148,12 @@ void NodeDirectives::send_directive(const IncarnationId& recipient, const OwnerI
   *directive.mutable_owner() = to_proto(owner);
   if (const proto::NodeRecord* record = context_.state.nodes.find_record(owner)) {
     *directive.mutable_record() = *record;
+    const auto* report = reports_.nodes.find_report(recipient);
+    if (report == nullptr || to_owner_id(report->status.owner()) != owner ||
+        report->status.witness_directory_id() != witness_directory_id_) {
+      directive.set_witness_directory(witness_directory_);
+      directive.set_witness_directory_id(witness_directory_id_);
+    }
   }
   set_ledger_keys(context_.master_key, directive);
   for (const auto& [incarnation, entry] : context_.state.frontends.get_entries()) {

@@ -19,6 +19,8 @@ class NodeDirectives {
 
   // reports must already have status.
   void answer_status(const proto::NodeStatus& status);
+  // Nodes get it in answer to their statuses, and at once if it lacks one of their witnesses.
+  void set_witness_directory(const proto::WitnessDirectory& directory);
   // Asks the witnesses of node whether it has crashed. Their reports count as any others do.
   void request_port_probes(const IncarnationId& node);
 
@@ -42,6 +44,8 @@ class NodeDirectives {
   Revision start_revision_;  // Stands in for every change that an earlier scheduler saw.
   Revision broadcast_revision_;
   std::map<std::string, Revision> name_revisions_;
+  std::string witness_directory_;  // Serialized.
+  std::uint64_t witness_directory_id_ = 0;
   Timer broadcast_timer_;
   Subscription node_subscription_;
   Subscription frontend_subscription_;

@@ -2,12 +2,6 @@
 
 namespace ipsecgw {
 
-bool contains_witness(const proto::WitnessSet& set, const IncarnationId& witness) {
-  return std::any_of(set.witnesses().begin(), set.witnesses().end(), [&](const auto& member) {
-    return to_incarnation_id(member.incarnation()) == witness;
-  });
-}
-
 std::vector<const proto::Witness*> get_required_witnesses(const proto::NodeRecord& record) {
   std::vector<const proto::Witness*> witnesses;
   if (record.state() == proto::OWNER_STATE_LOST) return witnesses;
@@ -22,13 +16,9 @@ std::vector<const proto::Witness*> get_required_witnesses(const proto::NodeRecor
   return witnesses;
 }
 
-bool is_ledger_obsolete(const ClusterState& state, const OwnerId& owner,
-                        const IncarnationId& witness) {
+bool is_ledger_obsolete(const ClusterState& state, const OwnerId& owner) {
   const proto::NodeRecord* record = state.nodes.find_record(owner);
-  return record == nullptr ||
-         std::ranges::none_of(get_required_witnesses(*record), [&](const proto::Witness* required) {
-           return to_incarnation_id(required->incarnation()) == witness;
-         });
+  return record == nullptr || record->state() == proto::OWNER_STATE_LOST;
 }
 
 proto::WitnessCandidate make_witness_candidate(const ClusterState& state,

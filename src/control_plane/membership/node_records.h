@@ -6,6 +6,7 @@
 
 #include "control_plane/store/cluster_state.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/ledger/witness_rule.h"
 
 namespace ipsecgw {
 
@@ -21,15 +22,12 @@ namespace ipsecgw {
   return to_incarnation_id(record.node().incarnation());
 }
 
-[[nodiscard]] bool contains_witness(const proto::WitnessSet& set, const IncarnationId& witness);
-
 // Returns the witnesses that must keep the owner's ledger, each once. The results alias record.
 [[nodiscard]] std::vector<const proto::Witness*> get_required_witnesses(
     const proto::NodeRecord& record);
 
-// Whether witness need not keep its ledger of owner.
-[[nodiscard]] bool is_ledger_obsolete(const ClusterState& state, const OwnerId& owner,
-                                      const IncarnationId& witness);
+// Whether no worker will claim a ledger of owner any more. A live owner retires its own witnesses.
+[[nodiscard]] bool is_ledger_obsolete(const ClusterState& state, const OwnerId& owner);
 
 [[nodiscard]] proto::WitnessCandidate make_witness_candidate(const ClusterState& state,
                                                              const proto::NodeDescriptor& node);

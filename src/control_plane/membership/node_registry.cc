@@ -11,16 +11,9 @@ constexpr Duration rebalance_interval = 3s;
 // A replaced witness has few ledgers, so rebalancing would otherwise choose it again at once.
 constexpr Duration suspicion_duration = 5min;
 // Draining or adding many nodes changes the witnesses of three times as many. Each change copies a
-// ledger and wakes five nodes, so one that no failure requires waits while this many are in
+// ledger and wakes five nodes, so a proposal waits while this many are in
 // progress.
 constexpr std::ptrdiff_t max_planned_change_count = 12;
-
-proto::NodeRecord adopt_proposal(proto::NodeRecord record) {
-  record.set_state(proto::OWNER_STATE_ACTIVE);
-  *record.mutable_witness_set() = record.proposed_witness_set();
-  record.clear_proposed_witness_set();
-  return record;
-}
 
 void add_owner_deletion(const ClusterState& state, Transaction& transaction, const OwnerId& owner) {
   state.nodes.add_delete(transaction, owner);
@@ -38,8 +31,7 @@ bool is_stopping(const ClusterState& state, const std::string& node_name) {
 }  // namespace
 
 NodeRegistry::NodeRegistry(ControllerContext& context, Lease lease, const MemberReports& reports,
-                           const NodeDirectives& directives, const HoldDown& hold_down,
-                           Task on_commit)
+                           NodeDirectives& directives, const HoldDown& hold_down, Task on_commit)
     : context_(context),
       state_(context.state),
       reports_(reports),
@@ -53,11 +45,13 @@ void NodeRegistry::reconcile_nodes(const Evictions& evictions) {
   std::erase_if(unconfirmed_records_,
                 [this](const auto& entry) { return !commits_.contains(entry.first); });
   const OwnersByName live_owners = index_live_owners(state_);
+  witness_reports_.emplace(reports_);
   evict_owners(evictions, live_owners);
-  seal_ledgers(live_owners);
   admit_owners(live_owners);
+  store_witness_sets();
+  seal_ledgers(live_owners);
   update_suspicions();
-  change_witness_sets();
+  propose_witness_sets();
   update_capacities();
   delete_unreferenced_owners();
 }
@@ -109,14 +103,15 @@ void NodeRegistry::add_eviction(Transaction& transaction, const OwnerId& owner) 
   }
   record.set_state(proto::OWNER_STATE_FAILED);
   record.set_activates_standbys(true);
-  // The proposed witness set stays, because the owner may have moved its ledger there.
+  record = witness_reports_->update_record(owner, record).value_or(record);
   state_.nodes.add_put(transaction, owner, record);
 }
 
 void NodeRegistry::seal_ledgers(const OwnersByName& live_owners) {
   std::erase_if(sealers_, [this](const auto& entry) {
     const proto::NodeRecord* record = state_.nodes.find_record(entry.first);
-    return record == nullptr || record->state() != proto::OWNER_STATE_FAILED;
+    return record == nullptr || record->state() != proto::OWNER_STATE_FAILED ||
+           record->witness_set().generation() != entry.second.get_witness_generation();
   });
   const Duration current_time = reports_.liveness.get_observed_time();
   for (const auto& [owner, entry] : state_.nodes.get_entries()) {
@@ -192,10 +187,27 @@ void NodeRegistry::update_suspicions() {
   std::erase_if(suspicion_times_, [&](const auto& entry) { return entry.second < expiry_time; });
 }
 
-void NodeRegistry::change_witness_sets() {
+void NodeRegistry::store_witness_sets() {
+  for (const auto& [owner, entry] : state_.nodes.get_entries()) {
+    const bool is_joining = entry.record.state() == proto::OWNER_STATE_JOINING;
+    const IncarnationId incarnation = get_incarnation(entry.record);
+    if (entry.record.state() > proto::OWNER_STATE_FAILED || commits_.contains(owner) ||
+        (is_joining &&
+         (hold_down_.is_held_down(incarnation) || !reports_.nodes.is_responsive(incarnation)))) {
+      continue;
+    }
+    std::optional<proto::NodeRecord> record = witness_reports_->update_record(owner, entry.record);
+    if (!record) continue;
+    if (is_joining) record->set_state(proto::OWNER_STATE_ACTIVE);
+    commit_record(owner, std::move(*record));
+  }
+}
+
+void NodeRegistry::propose_witness_sets() {
   const bool may_rebalance = reports_.liveness.get_observed_time() >= rebalance_time_;
   if (may_rebalance) rebalance_time_ = reports_.liveness.get_observed_time() + rebalance_interval;
   WitnessPlanner planner(state_, reports_, hold_down_, unconfirmed_records_, suspicion_times_);
+  directives_.set_witness_directory(planner.make_directory());
   std::ptrdiff_t change_count = count_witness_changes();
   for (const auto& [incarnation, report] : reports_.nodes.get_reports()) {
     const OwnerId owner = to_owner_id(report.status.owner());
@@ -206,25 +218,8 @@ void NodeRegistry::change_witness_sets() {
     }
     const bool is_new_change = !has_proposal(*record);
     if (is_new_change && change_count >= max_planned_change_count &&
-        record->state() == proto::OWNER_STATE_ACTIVE &&
-        !planner.has_failed_witness(*record, report.status)) {
+        record->state() == proto::OWNER_STATE_ACTIVE) {
       if (may_rebalance) rebalance_time_ = {};  // The next pass continues.
-      continue;
-    }
-    const std::uint64_t ready_generation = report.status.ready_witness_generation();
-    const bool is_ready =
-        ready_generation != 0 && ready_generation == record->proposed_witness_set().generation();
-    // An owner that is held down passes probes only with a quorum, so its dead witnesses are
-    // replaced.
-    if (is_ready &&
-        (record->state() != proto::OWNER_STATE_JOINING || !hold_down_.is_held_down(incarnation))) {
-      commit_record(owner, adopt_proposal(*record));
-      continue;
-    }
-    // An owner moves its ledger to a proposal as soon as it gets it. If a status from before that
-    // replaced the proposal, the record would no longer name the witnesses that hold the ledger.
-    if (!is_new_change &&
-        report.status.directive_revision() < state_.nodes.find_entry(owner)->mod_revision) {
       continue;
     }
     if (auto proposal = planner.plan_proposal(*record, report.status, may_rebalance)) {

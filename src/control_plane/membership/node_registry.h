@@ -13,6 +13,7 @@
 #include "control_plane/membership/owner_references.h"
 #include "control_plane/membership/pending_commits.h"
 #include "control_plane/membership/witness_planner.h"
+#include "control_plane/membership/witness_reports.h"
 
 namespace ipsecgw {
 
@@ -20,7 +21,7 @@ class NodeRegistry {
  public:
   // The references must outlive this object. on_commit runs after each transaction.
   NodeRegistry(ControllerContext& context, Lease lease, const MemberReports& reports,
-               const NodeDirectives& directives, const HoldDown& hold_down, Task on_commit);
+               NodeDirectives& directives, const HoldDown& hold_down, Task on_commit);
 
   // Starts every write that the state and the reports call for. Its cost is linear in the number
   // of nodes, plus one more such scan for each witness that it chooses.
@@ -34,7 +35,8 @@ class NodeRegistry {
   void admit_owners(const OwnersByName& live_owners);
   void update_capacities();
   void update_suspicions();
-  void change_witness_sets();
+  void store_witness_sets();
+  void propose_witness_sets();
   [[nodiscard]] std::ptrdiff_t count_witness_changes() const;
   void delete_unreferenced_owners();
 
@@ -45,11 +47,12 @@ class NodeRegistry {
   ControllerContext& context_;
   const ClusterState& state_;
   const MemberReports& reports_;
-  const NodeDirectives& directives_;
+  NodeDirectives& directives_;
   const HoldDown& hold_down_;
   OwnerReferences references_;
   std::map<OwnerId, LedgerSealer> sealers_;
   std::map<OwnerId, proto::NodeRecord> unconfirmed_records_;
+  std::optional<WitnessReports> witness_reports_;  // Valid during reconcile_nodes().
   SuspicionTimes suspicion_times_;
   Duration rebalance_time_;
   PendingCommits<OwnerId> commits_;

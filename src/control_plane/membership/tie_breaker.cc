@@ -27,7 +27,11 @@ TieBreaker::TieBreaker(ControllerContext& context, const Endpoint& endpoint, Dat
   *witness.mutable_endpoint() = to_proto(endpoint);
   witness.set_name("controller/" + member.name);  // A node may have the controller's name.
   witness.set_is_tie_breaker(true);
-  host_.set_report_handler([this](WitnessReport report) { report_ = std::move(report); });
+  host_.set_report_handler([this](WitnessReport report) {
+    const bool is_urgent = report.silent_owners != report_.silent_owners;
+    report_ = std::move(report);
+    if (is_urgent) send_status();
+  });
 
   const auto handle_node = [this, incarnation = member.incarnation](const auto& /*owner*/,
                                                                     const auto* /*previous*/,
@@ -65,8 +69,7 @@ void TieBreaker::apply_state() {
   directive.set_revision(context_.state.get_revision());
   set_ledger_keys(context_.master_key, directive);
   for (const OwnerId& owner : report_.witnessed_owners) {
-    if (is_ledger_obsolete(context_.state, owner,
-                           context_.transport.get_local_member().incarnation)) {
+    if (is_ledger_obsolete(context_.state, owner)) {
       *directive.add_obsolete_owners() = to_proto(owner);
     }
   }
@@ -84,6 +87,7 @@ void TieBreaker::send_status() {
       *status.add_seals() = host_.seal_ledger(owner);
     }
   }
+  report_.add_locations(*status.mutable_ledger_locations());
   context_.transport.send_to_controllers(message);
 }
 

@@ -23,7 +23,7 @@ IncarnationId get_candidate_id(const proto::WitnessCandidate* candidate) {
 
 WitnessPlanner::Owner::Owner(const proto::NodeRecord& record, const proto::NodeStatus& status)
     : node(record.node()) {
-  for (const proto::Id128& witness : status.silent_witnesses()) {
+  for (const proto::Id128& witness : status.suspected_witnesses()) {
     silent_witnesses.insert(to_incarnation_id(witness));
   }
 }
@@ -70,20 +70,27 @@ std::optional<proto::WitnessSet> WitnessPlanner::plan_proposal(const proto::Node
     return witness.is_tie_breaker() && !candidates_.contains(incarnation) &&
            !reports_.tie_breakers.is_silent(incarnation);
   };
-  if (absl::c_any_of(latest.witnesses(), is_unheard_tie_breaker)) return std::nullopt;
+  const auto is_replaced_by_owner = [&](const proto::Witness& witness) {
+    return witness.is_tie_breaker()
+               ? owner.silent_witnesses.contains(to_incarnation_id(witness.incarnation()))
+               : has_failed(witness, owner);
+  };
+  if (absl::c_any_of(latest.witnesses(), is_unheard_tie_breaker) ||
+      absl::c_any_of(record.witness_set().witnesses(), is_replaced_by_owner)) {
+    return std::nullopt;
+  }
   const WitnessCandidates healthy_members = list_healthy_members(latest, owner);
   const bool is_healthy = std::cmp_equal(healthy_members.size(), latest.witnesses_size());
   // A healthy proposal completes before the set grows, so that joins cannot starve a change.
   if (has_proposal(record) && is_healthy) return std::nullopt;
 
   WitnessSelection selection = complete_members(healthy_members, owner);
-  // An owner that is cut off reports all its witnesses. Without them it could not fail over.
   if (has_unheard_candidate_ && std::cmp_less(selection.members.size(), latest.witnesses_size()))
     return std::nullopt;
   if (may_rebalance && is_healthy && absl::c_is_permutation(selection.members, healthy_members))
     replace_one_way_member(selection, owner);
 
-  // Each earlier set of this owner was stored after its own generation, so this one is higher.
+  // The generation only tells proposals apart. The owner numbers its sets itself.
   proto::WitnessSet proposal = make_witness_set(revision_, selection.members);
   if (has_same_members(latest, proposal)) return std::nullopt;
   set_witnesses(get_incarnation(record), latest, proposal);
@@ -91,11 +98,12 @@ std::optional<proto::WitnessSet> WitnessPlanner::plan_proposal(const proto::Node
   return proposal;
 }
 
-bool WitnessPlanner::has_failed_witness(const proto::NodeRecord& record,
-                                        const proto::NodeStatus& status) const {
-  const Owner owner(record, status);
-  return absl::c_any_of(record.witness_set().witnesses(),
-                        [&](const proto::Witness& witness) { return has_failed(witness, owner); });
+proto::WitnessDirectory WitnessPlanner::make_directory() const {
+  proto::WitnessDirectory directory;
+  for (const auto& [incarnation, candidate] : candidates_) {
+    *directory.add_candidates() = candidate.message;
+  }
+  return directory;
 }
 
 const WitnessPlanner::Candidate& WitnessPlanner::get_candidate(

@@ -1,4 +1,5 @@
-// Ranks the candidates from which shared/ledger/witness_rule.h forms each owner's set.
+// Proposes each owner's first witness set, and the changes that no failure requires. It ranks the
+// candidates for shared/ledger/witness_rule.h.
 //
 // Nodes witness each other where they can, because one message then carries a round and an answer.
 // Otherwise those with the fewest ledgers go first.
@@ -30,13 +31,11 @@ class WitnessPlanner {
   // Returns the new proposed_witness_set of a live owner, or nullopt to keep the record as it is.
   // A set of generation zero withdraws the proposal. Healthy witnesses stay, unless may_rebalance
   // is set and another node has the owner as its witness, or at least two ledgers fewer. status is
-  // the owner's latest.
+  // the owner's latest. It proposes nothing while the owner is about to replace a witness itself.
   [[nodiscard]] std::optional<proto::WitnessSet> plan_proposal(const proto::NodeRecord& record,
                                                                const proto::NodeStatus& status,
                                                                bool may_rebalance);
-  // Whether a change of the owner's current set is a repair, rather than a planned one.
-  [[nodiscard]] bool has_failed_witness(const proto::NodeRecord& record,
-                                        const proto::NodeStatus& status) const;
+  [[nodiscard]] proto::WitnessDirectory make_directory() const;
 
  private:
   // A tie-breaker that reports, or a live node that is not held down.

@@ -28,6 +28,7 @@ NodeAgent::NodeAgent(EventLoop& loop, Transport& transport, RandomSource& random
       transport_(transport),
       random_(random),
       descriptor_(std::move(descriptor)),
+      failure_timeout_(failure_timeout),
       status_interval_(LivenessTimings(failure_timeout).node_status_interval),
       workers_(std::move(workers)),
       witness_(std::move(witness)),
@@ -135,9 +136,29 @@ void NodeAgent::handle_directive(const IncarnationId& scheduler,
   if (std::exchange(owner_.state, state) != state && state == proto::OWNER_STATE_ACTIVE) {
     log_info("node {node} is active as owner {owner}", descriptor_.name(), owner_.id.to_string());
   }
+  owner_.witness_selector.handle_directive(directive);
+  owner_.worker_directive = directive;
+  owner_.worker_directive.clear_witness_directory();
+  std::ignore = update_witness_plan();
+  send_worker_directive();
+}
+
+bool NodeAgent::update_witness_plan() {
+  std::set<std::uint64_t> generations;
+  std::set<IncarnationId> silent_witnesses;
+  for (const LedgerHealth& health : owner_.worker_healths) {
+    generations.insert(health.settled_witness_generation);
+    silent_witnesses.insert(health.silent_witnesses.begin(), health.silent_witnesses.end());
+  }
+  return owner_.witness_selector.update_plan(generations.size() == 1 ? *generations.begin() : 0,
+                                             silent_witnesses, failure_timeout_, loop_.get_time());
+}
+
+void NodeAgent::send_worker_directive() {
+  *owner_.worker_directive.mutable_witness_plan() = owner_.witness_selector.get_plan();
+  const auto directive = std::make_shared<const proto::NodeDirective>(owner_.worker_directive);
   for (const HostBinding<WorkerHost>& worker : workers_) {
-    worker.post_task(
-        [host = worker.host, shared_directive] { host->set_directive(shared_directive); });
+    worker.post_task([host = worker.host, directive] { host->set_directive(directive); });
   }
 }
 
@@ -231,12 +252,16 @@ void NodeAgent::handle_worker_report(WorkerReport report) {
 }
 
 void NodeAgent::handle_witness_report(WitnessReport report) {
-  const bool is_urgent = report.silent_owners != witness_report_.silent_owners;
+  const bool is_urgent = report.silent_owners != witness_report_.silent_owners ||
+                         report.ledger_locations != witness_report_.ledger_locations;
   witness_report_ = std::move(report);
   if (is_urgent) send_node_status();
 }
 
 void NodeAgent::send_node_status() {
+  if (owner_.worker_directive.has_record() && !is_stopping_ && update_witness_plan()) {
+    send_worker_directive();
+  }
   proto::ControlMessage message;
   proto::NodeStatus& status = *message.mutable_node_status();
   *status.mutable_node() = descriptor_;
@@ -249,18 +274,13 @@ void NodeAgent::send_node_status() {
   owner_.has_reported_traffic = traffic_.has_unstored_traffic();
   status.set_has_unstored_traffic(owner_.has_reported_traffic);
 
-  std::set<std::uint64_t> ready_generations;
-  std::set<IncarnationId> silent_witnesses;
   std::set<std::string> responsive_groups;
   for (const LedgerHealth& health : owner_.worker_healths) {
     if (const GroupNames& groups = health.responsive_frontend_groups)
       responsive_groups.insert(groups->begin(), groups->end());
-    ready_generations.insert(health.ready_witness_generation);
-    silent_witnesses.insert(health.silent_witnesses.begin(), health.silent_witnesses.end());
   }
-  if (ready_generations.size() == 1)
-    status.set_ready_witness_generation(*ready_generations.begin());
-  for (const IncarnationId& id : silent_witnesses) *status.add_silent_witnesses() = to_proto(id);
+  owner_.witness_selector.complete_status(status);
+  witness_report_.add_locations(*status.mutable_ledger_locations());
   for (const std::string& group : responsive_groups) status.add_responsive_frontend_groups(group);
   std::set<OwnerId> silent_owners = crash_detector_.get_crashed_owners();
   silent_owners.insert(witness_report_.silent_owners.begin(), witness_report_.silent_owners.end());

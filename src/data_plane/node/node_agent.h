@@ -12,6 +12,7 @@
 #include "data_plane/node/worker_host.h"
 #include "shared/common/event_loop.h"
 #include "shared/ledger/witness_host.h"
+#include "shared/ledger/witness_selector.h"
 #include "shared/rpc/transport.h"
 
 namespace ipsecgw {
@@ -36,6 +37,9 @@ class NodeAgent {
 
   [[nodiscard]] const OwnerId& get_owner_id() const { return owner_.id; }
   [[nodiscard]] bool is_active() const { return owner_.state == proto::OWNER_STATE_ACTIVE; }
+  [[nodiscard]] const proto::WitnessSet& get_witness_set() const {
+    return owner_.witness_selector.get_settled_set();
+  }
   // While can_join is false, an owner that has not been admitted does not ask to be.
   void set_can_join(bool can_join) { can_join_ = can_join; }
   [[nodiscard]] std::size_t get_standby_copy_count() const {
@@ -49,6 +53,8 @@ class NodeAgent {
     Revision directive_revision = 0;
     proto::OwnerState state = proto::OWNER_STATE_UNSPECIFIED;  // Until it has seen its record.
     std::vector<LedgerHealth> worker_healths;
+    proto::NodeDirective worker_directive;  // The latest that has a record.
+    WitnessSelector witness_selector;
     std::map<WorkerIndex, proto::WorkerLoad> unsent_loads;
     std::uint64_t load_count = 0;
     proto::NodeDemand unsent_demand;
@@ -72,6 +78,8 @@ class NodeAgent {
 
   void start_owner();
   void replace_failed_owner();
+  [[nodiscard]] bool update_witness_plan();
+  void send_worker_directive();
   void send_node_status();
   void collect_load(WorkerIndex index, proto::WorkerLoad load);
   void send_load();
@@ -87,6 +95,7 @@ class NodeAgent {
   RandomSource& random_;
   proto::NodeDescriptor descriptor_;
   const proto::NodeDescriptor calibrated_descriptor_ = descriptor_;
+  const Duration failure_timeout_;
   const Duration status_interval_;
   const std::vector<HostBinding<WorkerHost>> workers_;
   const HostBinding<WitnessHost> witness_;

@@ -129,20 +129,20 @@ TEST_F(NodeAgentTest, FreesLedgerOfObsoleteOwner) {
   EXPECT_THAT(get_status(1).witnessed_owners(), SizeIs(2));
 }
 
-TEST_F(NodeAgentTest, ProposedWitnessSetIsReadyOnlyOnceEveryWorkerHasCopiedItsLedger) {
+TEST_F(NodeAgentTest, ProposedWitnessSetIsReportedOnlyOnceEveryWorkerHasCopiedItsLedger) {
   const Endpoint second_worker = to_endpoint(nodes[0].get_descriptor().workers(1).ledger());
   drop_datagrams(
       [&](const ReceivedDatagram& datagram) { return datagram.source == second_worker; });
   proto::NodeDirective directive = make_directive(0);
   proto::WitnessSet& proposed_set = *directive.mutable_record()->mutable_proposed_witness_set();
-  proposed_set = directive.record().witness_set();
+  proposed_set.mutable_witnesses()->RemoveLast();
   proposed_set.set_generation(2);
   apply_directive(0, directive);
   loop.run_for(20ms);
-  EXPECT_EQ(get_status(0).ready_witness_generation(), 0);
+  EXPECT_EQ(get_status(0).witness_set().witnesses_size(), 3);
   heal_network();
   loop.run_for(100ms);
-  EXPECT_EQ(get_status(0).ready_witness_generation(), 2);
+  EXPECT_EQ(get_status(0).witness_set().witnesses_size(), 2);
 }
 
 TEST_F(NodeAgentTest, InstallsLargeBatchOverManyIterations) {

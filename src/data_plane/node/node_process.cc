@@ -17,6 +17,7 @@
 #include "data_plane/rate_control/interface_cost.h"
 #include "shared/capacity/cpu_quota.h"
 #include "shared/common/asio_event_loop.h"
+#include "shared/common/blocking_call.h"
 #include "shared/common/field_reader.h"
 #include "shared/common/log.h"
 #include "shared/common/process.h"
@@ -360,8 +361,20 @@ Expected<void> run_node(const NodeConfig& config) {
   RETURN_IF_ERROR(data_plane.pin_threads(config.worker_cores));
   log_info("node {node} started as incarnation {incarnation} with {} workers", config.member.name,
            incarnation.to_string(), config.worker_count);
-  ProcessProbes probes{[&] { return data_plane.collect_metrics(); },
-                       [&](const CheckCallback& callback) {
+  const auto collect_metrics = [&] {
+    std::vector<Metric> metrics = data_plane.collect_metrics();
+    const auto copy_set = [&](const auto& callback) { callback(agent.get_witness_set()); };
+    if (const auto set = call_on_loop<proto::WitnessSet>(loop, copy_set)) {
+      Metric& metric = metrics.emplace_back(Metric{"ipsecgw_node_witness",
+                                                   "1 for each witness of this node's counters.",
+                                                   MetricType::gauge});
+      for (const proto::Witness& witness : set->witnesses()) {
+        metric.samples.push_back({{{"name", witness.name()}}, 1});
+      }
+    }
+    return metrics;
+  };
+  ProcessProbes probes{collect_metrics, [&](const CheckCallback& callback) {
                          if (!egress_problem.empty()) return callback(egress_problem);
                          callback(agent.is_active() ? "" : "the node has not joined the cluster");
                        }};

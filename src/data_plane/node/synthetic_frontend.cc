@@ -73,7 +73,8 @@ SyntheticFrontend::SyntheticFrontend(const Config& config, DatagramOutput& outpu
   directive_.set_revision(1);
   *directive_.mutable_owner() = to_proto(worker_.owner);
   directive_.set_ledger_key(generate_key(random, ledger_key_size));
-  directive_.mutable_record()->mutable_witness_set()->set_generation(1);
+  directive_.mutable_witness_plan()->set_version(1);
+  directive_.mutable_witness_plan()->mutable_target()->set_generation(1);
   proto::FrontendRecord& frontend = *directive_.add_frontends();
   *frontend.mutable_incarnation() = to_proto(incarnation_);
   *frontend.mutable_link_endpoint() = to_proto(config.endpoint);

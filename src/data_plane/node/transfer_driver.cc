@@ -1,9 +1,9 @@
 #include "data_plane/node/transfer_driver.h"
 
-#include "data_plane/transfer/transfer_relay.h"
 #include "shared/common/log.h"
 #include "shared/common/message_validation.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/ledger/transfer_relay.h"
 
 namespace ipsecgw {
 namespace {
@@ -174,6 +174,7 @@ void TransferDriver::send_claims(HostedTunnel& tunnel, TimePoint current_time) {
     claim.set_tunnel_index(tunnel.index);
     *claim.mutable_source() = to_proto(predecessor.worker);
     claim.set_tenure(tenure);
+    claim.set_needs_sets(predecessor.tally->needs_sets());
     claim.set_claimant(tunnel.tenures.get_id());
     if (is_takeover) {
       *claim.mutable_takeover() = takeover_;

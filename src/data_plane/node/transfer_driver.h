@@ -4,7 +4,7 @@
 
 #include "data_plane/node/packet_path/packet_path.h"
 #include "data_plane/node/tunnel_reporter.h"
-#include "data_plane/transfer/transfer_outbox.h"
+#include "shared/ledger/transfer_outbox.h"
 
 namespace ipsecgw {
 

@@ -50,9 +50,8 @@ void Worker::handle_directive(const proto::NodeDirective& directive, TimePoint c
   load_meter_.set_capacity(CapacityModel::from_node(directive.record().node()));
   frontends_.set_frontends(directive, current_time);
   transfers_.set_address(directive.record().node());
-  transfers_.set_relays(directive.record().witness_set());
-  ledger_.set_witnesses(directive.revision(), directive.record().witness_set(),
-                        directive.record().proposed_witness_set());
+  transfers_.set_relays(directive.witness_plan().target());
+  ledger_.set_witness_plan(directive.witness_plan());
   handle_commit(current_time);
 }
 
@@ -220,7 +219,7 @@ TimePoint Worker::run_iteration(TimePoint current_time) {
 }
 
 LedgerHealth Worker::get_ledger_health() const {
-  return {ledger_.get_ready_generation(), ledger_.get_silent_witnesses(), ledger_.is_sealed(),
+  return {ledger_.get_settled_generation(), ledger_.get_silent_witnesses(), ledger_.is_sealed(),
           frontends_.get_responsive_groups()};
 }
 

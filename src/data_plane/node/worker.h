@@ -25,7 +25,7 @@ struct WorkerContext {
 
 // What the scheduler must know about a worker's ledger and links.
 struct LedgerHealth {
-  std::uint64_t ready_witness_generation = 0;
+  std::uint64_t settled_witness_generation = 0;
   std::vector<IncarnationId> silent_witnesses;
   bool is_sealed = false;
   GroupNames responsive_frontend_groups;
@@ -48,7 +48,7 @@ class Worker {
 
   [[nodiscard]] const WorkerId& get_id() const { return id_; }
 
-  // Applies the witness sets and the front ends. directive is not older than an earlier one.
+  // Applies the witness plan and the front ends. directive is not older than an earlier one.
   void handle_directive(const proto::NodeDirective& directive, TimePoint current_time);
   void handle_acquire(const proto::AcquireCommand& command, TimePoint current_time,
                       const SharedRoutes& routes = {}) {

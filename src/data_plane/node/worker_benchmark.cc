@@ -108,7 +108,7 @@ class WorkerBenchmark {
  private:
   void add_witness(proto::NodeDirective& directive) {
     const NodeOptions options{IncarnationId::generate(random_)};
-    proto::Witness& member = *directive.mutable_record()->mutable_witness_set()->add_witnesses();
+    proto::Witness& member = *directive.mutable_witness_plan()->mutable_target()->add_witnesses();
     *member.mutable_incarnation() = to_proto(options.incarnation);
     *member.mutable_endpoint() =
         to_proto(Endpoint{.port = static_cast<std::uint16_t>(witnesses_.size())});

@@ -92,7 +92,7 @@ class Calibration {
     witness.host = std::make_unique<WitnessHost>(options.get_witness_options(), *witness.socket,
                                                  random_, counters_.drops, time_);
     witness.host->handle_directive(directive);
-    proto::Witness& member = *directive.mutable_record()->mutable_witness_set()->add_witnesses();
+    proto::Witness& member = *directive.mutable_witness_plan()->mutable_target()->add_witnesses();
     *member.mutable_incarnation() = to_proto(options.incarnation);
     *member.mutable_endpoint() = to_proto(witness.socket->get_local_endpoint());
     return {};

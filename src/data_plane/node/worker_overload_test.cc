@@ -26,7 +26,8 @@ proto::NodeDirective make_directive() {
   *directive.mutable_owner() = to_proto(worker_id.owner);
   directive.set_revision(1);
   directive.set_ledger_key(std::string(32, 'k'));
-  directive.mutable_record()->mutable_witness_set()->set_generation(1);
+  directive.mutable_witness_plan()->set_version(1);
+  directive.mutable_witness_plan()->mutable_target()->set_generation(1);
   *directive.mutable_record()->mutable_node()->mutable_capacity() = to_proto(TrafficRate{1e9, 1e4});
   proto::FrontendRecord& frontend = *directive.add_frontends();
   *frontend.mutable_incarnation() = to_proto(frontend_id);

@@ -48,7 +48,10 @@ void RecordCollector::apply_command(const proto::AcquireCommand& command) {
     Predecessor& predecessor = pending->second;
     if (source.is_lost()) {
       add_record(pending->first, {});
-    } else if (source.has_witnesses() && !predecessor.tally) {
+    } else if (source.has_witnesses() && predecessor.tally) {
+      for (const proto::WitnessSet& set : source.witnesses().sets())
+        predecessor.tally->add_set(set);
+    } else if (source.has_witnesses()) {
       const auto& sets = source.witnesses().sets();
       predecessor.tally.emplace(std::vector(sets.begin(), sets.end()));
       predecessor.address.reset();

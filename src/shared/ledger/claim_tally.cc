@@ -8,15 +8,19 @@
 
 namespace ipsecgw {
 
+void ClaimTally::add_set(const proto::WitnessSet& set) {
+  if (find_set(get_witness_set_id(set)) == nullptr) sets_.push_back(set);
+}
+
 void ClaimTally::add_response(const IncarnationId& witness, const proto::ClaimResponse& response) {
+  for (const proto::WitnessSet& set : response.sets()) add_set(set);
   // A witness that has freed the ledger between two answers says so, but its first one stays true.
   const auto [iterator, is_first] = answers_.try_emplace(witness);
   Answer& answer = iterator->second;
   if (is_first || (response.successor() == 0 && !answer.is_complete()) || answer.successor == 0) {
     answer = {.successor = response.successor(),
-              .authority =
-                  parse_authority(as_byte_span(response.authority())).value_or(LedgerAuthority{}),
-              .freed_revision = response.freed_revision(),
+              .authority = {response.authority_version(), response.current_set_id(),
+                            response.next_set_id()},
               .checkpoint_round = response.checkpoint_round(),
               .entry_count = response.entry_count()};
   }
@@ -30,13 +34,21 @@ void ClaimTally::add_response(const IncarnationId& witness, const proto::ClaimRe
   }
 }
 
+bool ClaimTally::needs_sets() const {
+  const LedgerAuthority authority = get_latest_authority();
+  return absl::c_any_of(std::array{authority.current_set_id, authority.next_set_id},
+                        [this](std::uint64_t id) { return id != 0 && find_set(id) == nullptr; });
+}
+
 std::vector<NodeAddress> ClaimTally::list_missing_witnesses() const {
+  const bool is_set_unknown = needs_sets();
   std::vector<NodeAddress> addresses;
   for (const proto::WitnessSet& set : sets_) {
     for (const proto::Witness& witness : set.witnesses()) {
       const NodeAddress address{to_incarnation_id(witness.incarnation()),
                                 to_endpoint(witness.endpoint())};
-      if (find_answer(witness) == nullptr && !absl::c_linear_search(addresses, address)) {
+      if ((is_set_unknown || find_answer(witness) == nullptr) &&
+          !absl::c_linear_search(addresses, address)) {
         addresses.push_back(address);
       }
     }
@@ -44,14 +56,24 @@ std::vector<NodeAddress> ClaimTally::list_missing_witnesses() const {
   return addresses;
 }
 
-std::optional<SealedTenure> ClaimTally::find_result() const {
+LedgerAuthority ClaimTally::get_latest_authority() const {
   LedgerAuthority authority;
   for (const auto& [witness, answer] : answers_) {
     if (answer.authority.version > authority.version) authority = answer.authority;
   }
+  return authority;
+}
+
+const proto::WitnessSet* ClaimTally::find_set(std::uint64_t set_id) const {
+  const auto set = std::ranges::find(sets_, set_id, get_witness_set_id);
+  return set_id != 0 && set != sets_.end() ? &*set : nullptr;
+}
+
+std::optional<SealedTenure> ClaimTally::find_result() const {
+  const LedgerAuthority authority = get_latest_authority();
   for (const auto& [witness, answer] : answers_) {
-    if (answer.successor != 0 && has_seal_quorum(authority.current, answer.successor) &&
-        (authority.next.id == 0 || has_seal_quorum(authority.next, answer.successor))) {
+    if (answer.successor != 0 && has_seal_quorum(authority.current_set_id, answer.successor) &&
+        (authority.next_set_id == 0 || has_seal_quorum(authority.next_set_id, answer.successor))) {
       return SealedTenure{answer.successor, merge_entries()};
     }
   }
@@ -63,14 +85,13 @@ const ClaimTally::Answer* ClaimTally::find_answer(const proto::Witness& witness)
   return answer != answers_.end() && answer->second.is_complete() ? &answer->second : nullptr;
 }
 
-bool ClaimTally::has_seal_quorum(const LedgerAuthority::Set& set, TenureId successor) const {
-  const auto members = std::ranges::find(sets_, set.id, get_witness_set_id);
-  if (set.id == 0 || members == sets_.end()) return false;
+bool ClaimTally::has_seal_quorum(std::uint64_t set_id, TenureId successor) const {
+  const proto::WitnessSet* members = find_set(set_id);
+  if (members == nullptr) return false;
   const auto vote_count =
       absl::c_count_if(members->witnesses(), [&](const proto::Witness& witness) {
         const Answer* answer = find_answer(witness);
-        return answer != nullptr && answer->successor == successor &&
-               answer->freed_revision < set.start_revision;
+        return answer != nullptr && answer->successor == successor;
       });
   return std::cmp_greater_equal(vote_count, get_seal_quorum(members->witnesses_size()));
 }

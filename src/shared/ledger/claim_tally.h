@@ -20,12 +20,16 @@ struct SealedTenure {
 
 class ClaimTally {
  public:
-  // sets are those that the store names. A wrong one only prevents a result.
+  // sets are where the search starts. The answers name the sets that the owner has moved to.
   explicit ClaimTally(std::vector<proto::WitnessSet> sets) : sets_(std::move(sets)) {}
 
+  // Ignores a set that it knows.
+  void add_set(const proto::WitnessSet& set);
   void add_response(const IncarnationId& witness, const proto::ClaimResponse& response);
 
-  // Returns the members of the sets whose answers are incomplete.
+  // Whether the answers name a set whose members are unknown. Claims must then ask for them.
+  [[nodiscard]] bool needs_sets() const;
+  // Returns the members of the sets whose answers are incomplete, or lack a set that is needed.
   [[nodiscard]] std::vector<NodeAddress> list_missing_witnesses() const;
   // Returns nullopt until a seal quorum of each set of the latest LedgerAuthority among the answers
   // names one successor.
@@ -35,7 +39,6 @@ class ClaimTally {
   struct Answer {
     TenureId successor = 0;
     LedgerAuthority authority;
-    Revision freed_revision = 0;
     LedgerRound checkpoint_round = 0;
     std::size_t entry_count = 0;
     std::map<SaId, std::pair<LedgerRecord, LedgerRound>> entries;
@@ -45,7 +48,9 @@ class ClaimTally {
 
   // Returns null unless the witness's answer is complete.
   [[nodiscard]] const Answer* find_answer(const proto::Witness& witness) const;
-  [[nodiscard]] bool has_seal_quorum(const LedgerAuthority::Set& set, TenureId successor) const;
+  [[nodiscard]] LedgerAuthority get_latest_authority() const;
+  [[nodiscard]] const proto::WitnessSet* find_set(std::uint64_t set_id) const;
+  [[nodiscard]] bool has_seal_quorum(std::uint64_t set_id, TenureId successor) const;
   [[nodiscard]] std::map<SaId, LedgerRecord> merge_entries() const;
 
   std::vector<proto::WitnessSet> sets_;

@@ -9,7 +9,7 @@ namespace {
 void commit_round(benchmark::State& state) {
   constexpr std::size_t sa_count = 2000;
   LedgerPool pool;
-  pool.owner.modify_replicator().set_witnesses(1, pool.make_set(1, {0, 1, 2}), {});
+  pool.owner.modify_replicator().set_witness_plan(pool.make_plan(pool.make_set(1, {0, 1, 2})));
   std::vector<LedgerHandle> handles;
   for (SaId sa_id = 1; sa_id <= sa_count; ++sa_id) {
     handles.push_back(pool.owner.modify_replicator().open_entry({test_tenure, sa_id}));

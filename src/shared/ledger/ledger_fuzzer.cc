@@ -19,6 +19,7 @@ enum Selector : std::uint8_t {
   acknowledgement,
   seal,
   claim_response,
+  authority_notice,
   selector_count
 };
 
@@ -62,10 +63,16 @@ std::vector<Bytes> make_seeds() {
   const LedgerRecord ipv4_record{1, 1, 10, 4096, 0, Endpoint::parse("192.0.2.9:4500").value()};
   const LedgerRecord ipv6_record{1, 2, 20, 8192, 7, Endpoint::parse("[2001:db8::9]:4500").value()};
   const auto encoded = encode_acknowledgement({.worker = {owner, 0}, .received = {2, 3}});
+  proto::AuthorityNotice notice;
+  *notice.mutable_worker() = to_proto(WorkerId{owner, 0});
+  notice.set_version(1);
+  notice.add_sets()->set_generation(1);
+  const std::string notice_payload = notice.SerializeAsString();
   return {
       encode_steps({{datagram, make_authentic_datagram()}}),
       encode_steps({{acknowledgement, {encoded.begin(), encoded.end()}}}),
-      encode_steps({{update, encode_update({{owner, 0}, 1, 1, 1, 0}, {ipv4_record, ipv6_record})},
+      encode_steps({{authority_notice, Bytes(notice_payload.begin(), notice_payload.end())},
+                    {update, encode_update({{owner, 0}, 1, 1, 1, 0}, {ipv4_record, ipv6_record})},
                     {update, encode_update({{owner, 0}, 1, 2, 3, 2}, {ipv4_record})},
                     {seal}})};
 }
@@ -94,6 +101,10 @@ void run_input(ByteSpan input) {
         std::ignore = witness.handle_update(
             {NodeMessageKind::ledger_update, {incarnation}, step.payload}, TimePoint{});
         witness.send_acknowledgements(receiver.channel);
+        break;
+      case authority_notice:
+        std::ignore =
+            witness.handle_notice({NodeMessageKind::ledger_authority, {incarnation}, step.payload});
         break;
       case claim_response:
         if (proto::ClaimResponse part;

@@ -35,15 +35,6 @@ bool parse_record(ByteSpan input, LedgerRecord& record) {
   return record.serial_number != 0;
 }
 
-LedgerAuthority read_authority(ReadCursor& cursor) {
-  LedgerAuthority authority{.version = cursor.read_integer<std::uint32_t>()};
-  for (LedgerAuthority::Set* set : {&authority.current, &authority.next}) {
-    set->id = cursor.read_integer<std::uint64_t>();
-    set->start_revision = static_cast<Revision>(cursor.read_integer<std::uint64_t>());
-  }
-  return authority;
-}
-
 }  // namespace
 
 std::size_t LedgerRecord::get_encoded_size() const {
@@ -76,32 +67,14 @@ void UpdateSet::merge_numbers(const UpdateSet& other) {
   *this = {merged_highest, align_bitmap(*this) | align_bitmap(other)};
 }
 
-std::array<std::uint8_t, LedgerAuthority::encoded_size> encode_authority(
-    const LedgerAuthority& authority) {
-  std::array<std::uint8_t, LedgerAuthority::encoded_size> bytes{};
-  WriteCursor cursor(bytes.data());
-  cursor.write_integer(authority.version);
-  for (const LedgerAuthority::Set& set : {authority.current, authority.next}) {
-    cursor.write_integer(set.id);
-    cursor.write_integer(static_cast<std::uint64_t>(set.start_revision));
-  }
-  return bytes;
-}
-
-std::optional<LedgerAuthority> parse_authority(ByteSpan bytes) {
-  if (bytes.size() != LedgerAuthority::encoded_size) return std::nullopt;
-  ReadCursor cursor(bytes.data());
-  return read_authority(cursor);
-}
-
 void write_update_header(const UpdateHeader& header, MutableByteSpan payload) {
   WriteCursor cursor(payload.data());
   cursor.write_worker_id(header.worker);
-  cursor.write_integer(static_cast<std::uint64_t>(header.revision));
+  cursor.write_integer(header.plan_version);
   cursor.write_integer(header.number);
   cursor.write_integer(header.round);
   cursor.write_integer(header.checkpoint_round);
-  cursor.write_bytes(encode_authority(header.authority));
+  cursor.write_integer(header.authority_version);
 }
 
 void append_record(const LedgerRecord& record, Bytes& payload) {
@@ -129,11 +102,11 @@ std::optional<UpdateHeader> parse_update(ByteSpan payload, std::vector<LedgerRec
   }
   ReadCursor cursor(payload.data());
   return UpdateHeader{.worker = cursor.read_worker_id(),
-                      .revision = static_cast<Revision>(cursor.read_integer<std::uint64_t>()),
+                      .plan_version = cursor.read_integer<std::uint64_t>(),
                       .number = cursor.read_integer<UpdateNumber>(),
                       .round = cursor.read_integer<LedgerRound>(),
                       .checkpoint_round = cursor.read_integer<LedgerRound>(),
-                      .authority = read_authority(cursor)};
+                      .authority_version = cursor.read_integer<std::uint32_t>()};
 }
 
 std::array<std::uint8_t, Acknowledgement::encoded_size> encode_acknowledgement(
@@ -141,21 +114,23 @@ std::array<std::uint8_t, Acknowledgement::encoded_size> encode_acknowledgement(
   std::array<std::uint8_t, Acknowledgement::encoded_size> payload{};
   WriteCursor cursor(payload.data());
   cursor.write_worker_id(acknowledgement.worker);
-  cursor.write_integer(static_cast<std::uint64_t>(acknowledgement.revision));
+  cursor.write_integer(acknowledgement.plan_version);
   cursor.write_integer(acknowledgement.received.highest);
   cursor.write_integer(acknowledgement.received.bitmap);
-  cursor.write_integer(static_cast<std::uint8_t>(acknowledgement.is_sealed));
+  cursor.write_integer(static_cast<std::uint8_t>(acknowledgement.kind));
   return payload;
 }
 
 std::optional<Acknowledgement> parse_acknowledgement(ByteSpan payload) {
-  if (payload.size() != Acknowledgement::encoded_size) return std::nullopt;
+  if (payload.size() != Acknowledgement::encoded_size ||
+      AcknowledgementKind{payload.back()} > AcknowledgementKind::silent_owner)
+    return std::nullopt;
   ReadCursor cursor(payload.data());
   return Acknowledgement{.worker = cursor.read_worker_id(),
-                         .revision = static_cast<Revision>(cursor.read_integer<std::uint64_t>()),
+                         .plan_version = cursor.read_integer<std::uint64_t>(),
                          .received = {.highest = cursor.read_integer<UpdateNumber>(),
                                       .bitmap = cursor.read_integer<std::uint64_t>()},
-                         .is_sealed = cursor.read_integer<std::uint8_t>() != 0};
+                         .kind = AcknowledgementKind{cursor.read_integer<std::uint8_t>()}};
 }
 
 }  // namespace ipsecgw

@@ -56,36 +56,28 @@ struct LedgerRecord {
 // The witness sets of which a claimant needs a seal quorum. The owner decides that, not the store,
 // which could name a set that the owner has left. It changes sets as in Raft's joint consensus.
 //
-// version (4), then for each set: id (8) | start_revision (8)
+// Its version increases with each change. A proto::AuthorityNotice tells a witness the members.
 struct LedgerAuthority {
-  static constexpr std::size_t encoded_size = 36;
-
-  struct Set {
-    std::uint64_t id = 0;  // From get_witness_set_id(). Zero means none.
-    // A member that has freed the ledger at this revision or a later one does not count.
-    Revision start_revision = 0;
-
-    bool operator==(const Set&) const = default;
-  };
-
-  std::uint32_t version = 0;  // Increases with each change.
-  Set current;
-  Set next;  // Set from the start of the copy until both sets have committed it.
-
-  bool operator==(const LedgerAuthority&) const = default;
+  std::uint32_t version = 0;
+  // From get_witness_set_id(). Zero means none.
+  std::uint64_t current_set_id = 0;
+  std::uint64_t next_set_id =
+      0;  // Set from the start of the copy until both sets have committed it.
 };
 
-// owner (16) | worker index (4) | revision (8) | number (8) | round (8) | checkpoint_round (8) |
-// authority, followed by any number of records. A heartbeat has number 0 and no record.
+// owner (16) | worker index (4) | plan_version (8) | number (8) | round (8) | checkpoint_round (8)
+// | authority_version (4), followed by any number of records. A heartbeat has number 0 and no
+// record.
 struct UpdateHeader {
-  static constexpr std::size_t encoded_size = 52 + LedgerAuthority::encoded_size;
+  static constexpr std::size_t encoded_size = 56;
 
   WorkerId worker;
-  Revision revision = 0;  // A revision of the store at which a set of the owner names the witness.
+  std::uint64_t plan_version = 0;  // Of the worker's WitnessPlan.
   UpdateNumber number = 0;
   LedgerRound round = 0;
   LedgerRound checkpoint_round = 0;  // A committed round that carried every entry, or zero.
-  LedgerAuthority authority;
+  std::uint32_t authority_version =
+      0;  // A witness that knows only older ones acknowledges nothing.
 
   bool operator==(const UpdateHeader&) const = default;
 };
@@ -102,21 +94,26 @@ struct UpdateSet {
   bool operator==(const UpdateSet&) const = default;
 };
 
-// owner (16) | worker index (4) | revision (8) | highest (8) | bitmap (8) | is_sealed (1)
+enum class AcknowledgementKind : std::uint8_t {
+  accepted,
+  sealed,
+  unknown_authority,
+  // Not an answer. It makes the owner repeat a retirement that was lost.
+  silent_owner,
+};
+
+// owner (16) | worker index (4) | plan_version (8) | highest (8) | bitmap (8) | kind (1)
 struct Acknowledgement {
   static constexpr std::size_t encoded_size = 45;
 
   WorkerId worker;
-  Revision revision = 0;  // The highest in any update of this ledger.
-  UpdateSet received;     // Empty if is_sealed.
-  bool is_sealed = false;
+  // Both are set only for the kind accepted.
+  std::uint64_t plan_version = 0;  // The highest in any update of this worker.
+  UpdateSet received;
+  AcknowledgementKind kind = AcknowledgementKind::accepted;
 
   bool operator==(const Acknowledgement&) const = default;
 };
-
-[[nodiscard]] std::array<std::uint8_t, LedgerAuthority::encoded_size> encode_authority(
-    const LedgerAuthority& authority);
-[[nodiscard]] std::optional<LedgerAuthority> parse_authority(ByteSpan bytes);
 
 // Overwrites the first UpdateHeader::encoded_size bytes of payload.
 void write_update_header(const UpdateHeader& header, MutableByteSpan payload);

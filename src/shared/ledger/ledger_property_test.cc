@@ -12,7 +12,7 @@
 namespace ipsecgw {
 namespace {
 
-// Plays the traffic, the network and the scheduler, whose messages are also late and reordered.
+// Plays the traffic, the network and the selector, whose messages are also late and reordered.
 class RandomRun : public LedgerPool {
  public:
   explicit RandomRun(std::uint64_t seed) : engine_(seed), loss_percent_(draw_below(30)) {
@@ -44,6 +44,8 @@ class RandomRun : public LedgerPool {
       run_steps(draw_below(5));
     }
     run_steps(30);
+    for (const auto& witness : witnesses) witness->set_paused(false);
+    if (auto result = search_and_claim_tenure(sets.front())) results.push_back(std::move(*result));
     for (SealedTenure& result : results) {
       EXPECT_EQ(result.successor, results.front().successor);
       for (const auto& [sa_id, entry] : result.entries) {
@@ -57,25 +59,21 @@ class RandomRun : public LedgerPool {
     return results.empty() ? 0 : committed_values_.size();
   }
 
-  // Returns false if the owner has had to give up its ledger.
-  bool stop_faults_and_check_convergence() {
+  void stop_faults_and_check_convergence() {
     loss_percent_ = 0;
     for (const auto& witness : witnesses) witness->set_paused(false);
     for (int second = 0; second < 15; ++second) {
       send_control_messages();
       loop.run_for(1s);
     }
-    if (owner.get_replicator().is_sealed()) return false;
-    EXPECT_EQ(proposed_.generation(), 0);
+    EXPECT_EQ(owner.get_replicator().get_settled_generation(), plan_.target().generation());
     EXPECT_TRUE(wait_for_commit(0s));
     for (std::size_t index = 0; index < witness_count; ++index) {
-      if (std::ranges::count(current_indices_, index) == 0) {
-        EXPECT_TRUE(witnesses[index]->get_witness().get_witnessed_owners().empty());
+      if (std::ranges::count(target_indices_, index) == 0) {
+        EXPECT_EQ(witnesses[index]->get_witness().get_entry_count(), 0);
       }
     }
-    const auto entries = seal_witnesses(current_indices_);
-    EXPECT_EQ(entries.size(), owner.get_replicator().get_entry_count());
-    return true;
+    EXPECT_EQ(seal_witnesses(target_indices_).size(), owner.get_replicator().get_entry_count());
   }
 
   std::size_t draw_below(std::size_t limit) { return engine_() % limit; }
@@ -135,28 +133,12 @@ class RandomRun : public LedgerPool {
 
   void propose_set(std::size_t member_count) {
     if (is_failed_) return;
-    proposed_indices_ = draw_indices(member_count);
-    proposed_ = make_set(++revision_, proposed_indices_);
+    target_indices_ = draw_indices(member_count);
+    plan_ = make_plan(make_set(sets.size() + 1, target_indices_));
   }
 
   void send_control_messages() {
-    deliver_later([this, generation = owner.get_replicator().get_ready_generation()] {
-      if (is_failed_ || generation == 0 || generation != proposed_.generation()) return;
-      current_ = std::exchange(proposed_, {});
-      current_indices_ = std::exchange(proposed_indices_, {});
-      ++revision_;
-    });
-    deliver_later([this, revision = revision_, current = current_, proposed = proposed_] {
-      owner.modify_replicator().set_witnesses(revision, current, proposed);
-    });
-    for (std::size_t index = 0; index < witness_count; ++index) {
-      if (std::ranges::count(current_indices_, index) == 0 &&
-          std::ranges::count(proposed_indices_, index) == 0) {
-        deliver_later([this, index, revision = revision_] {
-          witnesses[index]->get_witness().free_ledger(worker.owner, revision);
-        });
-      }
-    }
+    deliver_later([this, plan = plan_] { owner.modify_replicator().set_witness_plan(plan); });
   }
 
   std::mt19937_64 engine_;
@@ -167,13 +149,9 @@ class RandomRun : public LedgerPool {
   std::map<SaId, std::uint64_t> committed_values_;
   std::map<SaId, std::uint64_t> final_values_;  // Committed before the entry was deleted.
 
-  // The stored record.
-  Revision revision_ = 0;
   bool is_failed_ = false;
-  proto::WitnessSet current_;
-  proto::WitnessSet proposed_;
-  Indices current_indices_;
-  Indices proposed_indices_;
+  proto::WitnessPlan plan_;
+  Indices target_indices_;
 };
 
 TEST(LedgerPropertyTest, SealedLedgerCoversEveryCommittedValue) {
@@ -189,16 +167,12 @@ TEST(LedgerPropertyTest, SealedLedgerCoversEveryCommittedValue) {
 }
 
 TEST(LedgerPropertyTest, ConvergesWithoutLeakedEntriesOnceFaultsStop) {
-  constexpr int expected_count = 30;
-  int converged_count = 0;
-  for (std::uint64_t seed = 1; seed <= 60 && converged_count < expected_count && !HasFailure();
-       ++seed) {
+  for (std::uint64_t seed = 1; seed <= 30 && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     RandomRun run(seed);
     run.run_steps(run.draw_below(600));
-    if (run.stop_faults_and_check_convergence()) ++converged_count;
+    run.stop_faults_and_check_convergence();
   }
-  EXPECT_EQ(converged_count, expected_count);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "shared/ledger/ledger_replicator.h"
 
+#include "shared/common/proto_conversion.h"
+
 namespace ipsecgw {
 namespace {
 
@@ -68,10 +70,10 @@ void LedgerReplicator::send_round(TimePoint current_time) {
 
   const bool includes_tie_breakers = poll_tie_breaker_round(current_time);
   // One witness's datagrams are adjacent, so that the socket sends them with one GSO call.
-  for (const WitnessTracker::Witness& witness : witnesses_.get_witnesses()) {
+  for (WitnessTracker::Witness& witness : witnesses_.get_mutable_witnesses()) {
     if (witness.is_tie_breaker && !includes_tie_breakers) continue;
     for (UpdateNumber number = first_number; number < window_end_; ++number) {
-      queue_update(number, witness.address);
+      queue_update(number, witness);
     }
   }
   if (was_window_empty) restart_resend_timer(current_time);
@@ -89,7 +91,7 @@ bool LedgerReplicator::poll_tie_breaker_round(TimePoint current_time) {
     return true;
   }
   return std::ranges::any_of(witnesses_.get_witnesses(), [&](const auto& witness) {
-    return !witness.is_tie_breaker && witnesses_.is_answer_overdue(witness);
+    return witness.is_member() && !witness.is_tie_breaker && witnesses_.is_answer_overdue(witness);
   });
 }
 
@@ -117,11 +119,11 @@ void LedgerReplicator::resend_updates(TimePoint current_time) {
     if (current_time - get_update(number).first_send_time < resend_timeout_) break;
     const bool needs_current = !witnesses_.has_write_quorum(current_set, number);
     const bool needs_next = is_joint() && !witnesses_.has_write_quorum(next_set, number);
-    for (const WitnessTracker::Witness& witness : witnesses_.get_witnesses()) {
+    for (WitnessTracker::Witness& witness : witnesses_.get_mutable_witnesses()) {
       const bool is_needed =
           (witness.is_current && needs_current) || (witness.is_next && needs_next);
       if (!is_needed || witness.received.contains(number)) continue;
-      queue_update(number, witness.address);
+      queue_update(number, witness);
       counters_.resent_datagrams.increment();
     }
   }
@@ -137,8 +139,8 @@ void LedgerReplicator::restart_resend_timer(TimePoint current_time) {
 
 void LedgerReplicator::send_heartbeat(TimePoint current_time) {
   std::array<std::uint8_t, UpdateHeader::encoded_size> payload{};
-  for (const WitnessTracker::Witness& witness : witnesses_.get_witnesses()) {
-    queue_payload(0, closed_round_, payload, witness.address);
+  for (WitnessTracker::Witness& witness : witnesses_.get_mutable_witnesses()) {
+    queue_payload(0, closed_round_, payload, witness);
   }
   schedule_heartbeat(current_time);
 }
@@ -154,22 +156,37 @@ void LedgerReplicator::schedule_heartbeat(TimePoint current_time) {
   heartbeat_time_ = current_time + (is_answer_overdue ? interval / 4 : interval);
 }
 
-void LedgerReplicator::queue_update(UpdateNumber number, const NodeAddress& recipient) {
+void LedgerReplicator::queue_update(UpdateNumber number, WitnessTracker::Witness& recipient) {
   Update& update = get_update(number);
   queue_payload(number, update.round, update.payload, recipient);
 }
 
 void LedgerReplicator::queue_payload(UpdateNumber number, LedgerRound round,
-                                     MutableByteSpan payload, const NodeAddress& recipient) {
+                                     MutableByteSpan payload, WitnessTracker::Witness& recipient) {
+  if (std::exchange(recipient.sent_authority_version, authority_.version) != authority_.version) {
+    queue_notice(recipient.address, /*is_retirement=*/false);
+  }
   write_update_header({.worker = worker_,
-                       .revision = revision_,
+                       .plan_version = plan_.version(),
                        .number = number,
                        .round = round,
                        .checkpoint_round = committed_checkpoint_round_,
-                       .authority = authority_},
+                       .authority_version = authority_.version},
                       payload);
-  channel_.queue_message(NodeMessageKind::ledger_update, recipient, payload);
+  channel_.queue_message(NodeMessageKind::ledger_update, recipient.address, payload);
   counters_.sent_datagrams.increment();
+}
+
+void LedgerReplicator::queue_notice(const NodeAddress& recipient, bool is_retirement) {
+  proto::AuthorityNotice notice;
+  *notice.mutable_worker() = to_proto(worker_);
+  notice.set_join_revision(plan_.join_revision());
+  notice.set_version(authority_.version);
+  *notice.add_sets() = current_set_;
+  if (is_joint()) *notice.add_sets() = next_set_;
+  if (is_retirement) notice.set_retired_plan_version(plan_.version());
+  channel_.queue_message(NodeMessageKind::ledger_authority, recipient,
+                         as_byte_span(notice.SerializeAsString()));
 }
 
 Expected<void, DropReason> LedgerReplicator::handle_acknowledgement(const NodeMessage& message,
@@ -177,8 +194,15 @@ Expected<void, DropReason> LedgerReplicator::handle_acknowledgement(const NodeMe
   const std::optional<Acknowledgement> acknowledgement = parse_acknowledgement(message.payload);
   if (!acknowledgement) return make_unexpected(DropReason::malformed_node_message);
   if (acknowledgement->worker != worker_) return {};
-  if (acknowledgement->is_sealed) {
+  if (acknowledgement->kind == AcknowledgementKind::sealed) {
     is_sealed_ = true;
+    return {};
+  }
+  if (acknowledgement->kind != AcknowledgementKind::accepted) {
+    const bool is_former = witnesses_.find_witness(message.sender.incarnation) == nullptr;
+    if (is_former || acknowledgement->kind == AcknowledgementKind::unknown_authority) {
+      queue_notice(message.sender, /*is_retirement=*/is_former);
+    }
     return {};
   }
   witnesses_.advance_time(current_time);
@@ -204,62 +228,72 @@ void LedgerReplicator::retire_updates(TimePoint current_time) {
   restart_resend_timer(current_time);
 }
 
-void LedgerReplicator::set_witnesses(Revision revision, const proto::WitnessSet& current,
-                                     const proto::WitnessSet& proposed) {
-  if (revision <= revision_) return;
-  revision_ = revision;
-  stored_set_ = current;
-  proposed_generation_ = proposed.generation();
-  next_set_ = proposed.generation() != 0 ? proposed : current;
-  if (get_witness_set_id(next_set_) == authority_.current.id) next_set_.Clear();
-  if (is_joint() && authority_.next.id != get_witness_set_id(next_set_)) {
-    set_authority(authority_.current, {});
+void LedgerReplicator::set_witness_plan(const proto::WitnessPlan& plan) {
+  if (plan.version() <= plan_.version()) return;
+  plan_ = plan;
+  evicted_witnesses_.clear();
+  for (const proto::Id128& witness : plan.evicted_witnesses()) {
+    evicted_witnesses_.push_back(to_incarnation_id(witness));
   }
-  witnesses_.set_members(revision_, current_set_, next_set_, stored_set_);
+  next_set_ = plan.target();
+  if (get_witness_set_id(next_set_) == authority_.current_set_id) next_set_.Clear();
+  if (is_joint() && authority_.next_set_id != get_witness_set_id(next_set_)) {
+    set_authority(/*includes_next_set=*/false);
+  }
+  update_members();
   heartbeat_time_ = {};
   advance_witness_change();
 }
 
 void LedgerReplicator::advance_witness_change() {
-  const std::uint64_t next_id = witnesses_.get_set_id(next_set);
-  if (next_id == 0) return;
-  if (authority_.current.id != 0 && is_joint() && committed_round_ >= authority_round_) {
+  if (authority_.version != 0 && entries_.has_had_entries() && !evicted_witnesses_.empty() &&
+      !witnesses_.can_regain_quorum(evicted_witnesses_)) {
+    is_sealed_ = true;
+  }
+  if (witnesses_.get_set_id(next_set) == 0) return;
+  if (is_joint() && committed_round_ >= authority_round_) {
     // A member of both sets may hold an outdated value of an entry that the copy omits.
     committed_checkpoint_round_ = std::max(committed_checkpoint_round_, authority_round_);
-    adopt_next_set(authority_.next.start_revision);
-  } else if (authority_.current.id == 0 || (is_change_blocked() && !entries_.has_had_entries())) {
-    adopt_next_set(revision_);  // No old set holds anything that can become outdated.
-  } else if (is_change_blocked()) {
-    // Until the store has adopted the next set, the old one may still recover.
-    is_sealed_ |= proposed_generation_ == 0;
-  } else if (!is_joint() && witnesses_.has_contacted_quorum(next_set)) {
-    // The joint quorum starts only after the next set answers, so a dead one stalls nothing.
-    set_authority(authority_.current, {next_id, revision_});
+    return adopt_next_set();
+  }
+  const bool is_current_set_responsive = witnesses_.has_responsive_quorum(current_set);
+  // The joint quorum starts only after the next set answers, so a dead one stalls nothing.
+  const bool is_next_set_responsive =
+      witnesses_.has_contacted_members(next_set) && witnesses_.has_responsive_quorum(next_set);
+  if (authority_.version == 0 ||
+      (!is_current_set_responsive && is_next_set_responsive && !entries_.has_had_entries())) {
+    adopt_next_set();  // No old set holds anything that can become outdated.
+  } else if (!is_joint() && is_current_set_responsive && is_next_set_responsive) {
+    set_authority(/*includes_next_set=*/true);
     request_checkpoint();
   }
 }
 
-void LedgerReplicator::adopt_next_set(Revision start_revision) {
-  set_authority({witnesses_.get_set_id(next_set), start_revision}, {});
+void LedgerReplicator::adopt_next_set() {
   current_set_ = std::exchange(next_set_, {});
-  witnesses_.set_members(revision_, current_set_, next_set_, stored_set_);
+  set_authority(/*includes_next_set=*/false);
+  update_members();
 }
 
-void LedgerReplicator::set_authority(LedgerAuthority::Set current, LedgerAuthority::Set next) {
-  authority_ = {authority_.version + 1, current, next};
+void LedgerReplicator::set_authority(bool includes_next_set) {
+  authority_ = {authority_.version + 1, get_witness_set_id(current_set_),
+                includes_next_set ? get_witness_set_id(next_set_) : 0};
   authority_round_ = closed_round_ + 1;
 }
 
-bool LedgerReplicator::is_change_blocked() const {
-  return !witnesses_.has_responsive_quorum(current_set) &&
-         witnesses_.has_contacted_quorum(next_set) && witnesses_.has_responsive_quorum(next_set);
+// A retirement names the sets that follow, so it need not wait for their commit.
+void LedgerReplicator::update_members() {
+  for (const NodeAddress& former_witness :
+       witnesses_.set_members(plan_.version(), current_set_, next_set_, plan_.stored())) {
+    queue_notice(former_witness, /*is_retirement=*/true);
+  }
 }
 
-std::uint64_t LedgerReplicator::get_ready_generation() const {
+std::uint64_t LedgerReplicator::get_settled_generation() const {
   const bool has_moved = witnesses_.get_set_id(next_set) == 0 &&
                          committed_round_ >= authority_round_ &&
-                         witnesses_.has_contacted_quorum(current_set);
-  return has_moved || is_change_blocked() ? proposed_generation_ : 0;
+                         witnesses_.has_contacted_members(current_set);
+  return has_moved ? current_set_.generation() : 0;
 }
 
 bool LedgerReplicator::has_quorum() const {
@@ -270,7 +304,8 @@ bool LedgerReplicator::has_quorum() const {
 std::vector<IncarnationId> LedgerReplicator::get_silent_witnesses() const {
   std::vector<IncarnationId> silent_witnesses;
   for (const WitnessTracker::Witness& witness : witnesses_.get_witnesses()) {
-    if (witnesses_.is_silent(witness)) silent_witnesses.push_back(witness.address.incarnation);
+    if (witness.is_member() && witnesses_.is_silent(witness))
+      silent_witnesses.push_back(witness.address.incarnation);
   }
   return silent_witnesses;
 }

@@ -79,7 +79,7 @@ class LedgerReplicator {
   }
   // Returns the last round that further changes cannot join.
   [[nodiscard]] LedgerRound get_closed_round() const { return closed_round_; }
-  // Advances in handle_acknowledgement(), send_updates() and set_witnesses().
+  // Advances in handle_acknowledgement(), send_updates() and set_witness_plan().
   [[nodiscard]] LedgerRound get_committed_round() const { return committed_round_; }
 
   // Exempts the next round from min_round_interval, for a change that a paused tunnel waits for.
@@ -101,20 +101,19 @@ class LedgerReplicator {
   Expected<void, DropReason> handle_acknowledgement(const NodeMessage& message,
                                                     TimePoint current_time);
 
-  // Takes the sets of the owner's NodeRecord in a NodeDirective of the given revision. Ignores a
-  // revision that is not above the last one. The ledger then moves to the proposed set, or else to
-  // the current one. Nothing commits until there is a set.
-  void set_witnesses(Revision revision, const proto::WitnessSet& current,
-                     const proto::WitnessSet& proposed);
-  // Returns the generation of the proposed set once the store should adopt it, or else zero.
-  [[nodiscard]] std::uint64_t get_ready_generation() const;
+  // Moves the ledger to the plan's target. Ignores a plan that is not newer than the last one.
+  // Nothing commits until there is a target.
+  void set_witness_plan(const proto::WitnessPlan& plan);
+  // Returns the generation of the target once the ledger has moved there, or else zero.
+  [[nodiscard]] std::uint64_t get_settled_generation() const;
 
   // False if too many witnesses are silent for a round to commit. The worker then fails probes.
   [[nodiscard]] bool has_quorum() const;
-  // Returns the members of any set that have not answered for failure_timeout.
+  // Returns the members of the current and the next set that have not answered for failure_timeout.
   [[nodiscard]] std::vector<IncarnationId> get_silent_witnesses() const;
-  // True once a witness has reported that the ledger is sealed, or the store has replaced a set
-  // that the worker cannot retire. The node must then rejoin as a new owner.
+  // True once a witness has reported that the ledger is sealed, or the scheduler has evicted so
+  // many silent witnesses that the worker cannot retire their set. The node must then rejoin as a
+  // new owner.
   [[nodiscard]] bool is_sealed() const { return is_sealed_; }
 
  private:
@@ -130,7 +129,7 @@ class LedgerReplicator {
   [[nodiscard]] bool is_window_full() const {
     return window_end_ - window_begin_ == window_.size();
   }
-  [[nodiscard]] bool is_joint() const { return authority_.next.id != 0; }
+  [[nodiscard]] bool is_joint() const { return authority_.next_set_id != 0; }
 
   void request_checkpoint();
   [[nodiscard]] TimePoint get_round_deadline() const;
@@ -141,15 +140,16 @@ class LedgerReplicator {
   void resend_updates(TimePoint current_time);
   void send_heartbeat(TimePoint current_time);
   void schedule_heartbeat(TimePoint current_time);
-  void queue_update(UpdateNumber number, const NodeAddress& recipient);
+  void queue_update(UpdateNumber number, WitnessTracker::Witness& recipient);
   void queue_payload(UpdateNumber number, LedgerRound round, MutableByteSpan payload,
-                     const NodeAddress& recipient);
+                     WitnessTracker::Witness& recipient);
+  void queue_notice(const NodeAddress& recipient, bool is_retirement);
   void restart_resend_timer(TimePoint current_time);
 
   void advance_witness_change();
-  void adopt_next_set(Revision start_revision);
-  void set_authority(LedgerAuthority::Set current, LedgerAuthority::Set next);
-  [[nodiscard]] bool is_change_blocked() const;
+  void adopt_next_set();
+  void set_authority(bool includes_next_set);
+  void update_members();
   void retire_updates(TimePoint current_time);
 
   const WorkerId worker_;
@@ -158,11 +158,10 @@ class LedgerReplicator {
   ReplicatorCounters& counters_;
   EntryTable entries_;
   WitnessTracker witnesses_;
-  Revision revision_ = 0;
   bool is_sealed_ = false;
 
-  proto::WitnessSet stored_set_;  // The NodeRecord's current one.
-  std::uint64_t proposed_generation_ = 0;
+  proto::WitnessPlan plan_;
+  std::vector<IncarnationId> evicted_witnesses_;
   proto::WitnessSet current_set_;
   proto::WitnessSet next_set_;  // Has generation zero unless the ledger is to move.
   LedgerAuthority authority_;

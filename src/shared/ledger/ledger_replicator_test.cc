@@ -8,8 +8,8 @@ namespace {
 
 class LedgerReplicatorTest : public testing::Test, public LedgerPool {
  protected:
-  void set_witnesses(const proto::WitnessSet& current, const proto::WitnessSet& proposed = {}) {
-    owner.modify_replicator().set_witnesses(++revision_, current, proposed);
+  void set_witnesses(const proto::WitnessSet& target) {
+    owner.modify_replicator().set_witness_plan(make_plan(target));
   }
 
   // Raises the marks of the SAs 1 to sa_count.
@@ -24,13 +24,10 @@ class LedgerReplicatorTest : public testing::Test, public LedgerPool {
     for (const std::size_t index : indices) witnesses[index]->set_paused(is_paused);
   }
 
-  bool wait_until_ready(std::uint64_t generation) {
+  bool wait_until_settled(std::uint64_t generation) {
     return loop.run_until(
-        [&] { return owner.get_replicator().get_ready_generation() == generation; }, 1s);
+        [&] { return owner.get_replicator().get_settled_generation() == generation; }, 1s);
   }
-
- private:
-  Revision revision_ = 0;
 };
 
 TEST(QuorumTest, WriteAndSealQuorumsIntersect) {
@@ -42,8 +39,8 @@ TEST(QuorumTest, WriteAndSealQuorumsIntersect) {
 TEST_F(LedgerReplicatorTest, CommitsNothingWithoutASet) {
   raise_marks(1);
   EXPECT_FALSE(wait_for_commit(1s));
-  set_witnesses({}, make_set(1, {0, 1, 2}));
-  ASSERT_TRUE(wait_until_ready(1));
+  set_witnesses(make_set(1, {0, 1, 2}));
+  ASSERT_TRUE(wait_until_settled(1));
   EXPECT_TRUE(owner.get_replicator().has_quorum()) << "a joining owner must answer probes";
   EXPECT_EQ(seal_witnesses({0, 1}).at(1).inbound_mark, 1);
 }
@@ -81,16 +78,16 @@ TEST_F(LedgerReplicatorTest, SmallSetsUseTheirOwnWriteQuorums) {
   EXPECT_TRUE(wait_for_commit(1ms));
 
   set_paused({0}, false);
-  set_witnesses(make_set(1, {0, 1}), make_set(2, {0}));
-  ASSERT_TRUE(wait_until_ready(2));
+  set_witnesses(make_set(2, {0}));
+  ASSERT_TRUE(wait_until_settled(2));
   set_paused({0}, true);
   raise_marks(2);
   EXPECT_FALSE(wait_for_commit(1s));
 
   set_paused({0}, false);
   ASSERT_TRUE(wait_for_commit(100ms));
-  set_witnesses(make_set(2, {0}), make_set(3, {}));
-  ASSERT_TRUE(wait_until_ready(3));
+  set_witnesses(make_set(3, {}));
+  ASSERT_TRUE(wait_until_settled(3));
   set_witnesses(make_set(3, {}));
   set_paused({0}, true);
   raise_marks(3, 5000);
@@ -220,23 +217,45 @@ TEST_F(LedgerReplicatorTest, ClaimDoesNotReplaceTheSuccessorThatTheOwnerHasNamed
   EXPECT_EQ(claim_tenure({0, 1}, /*claimant=*/10).value().successor, 30);
 }
 
-TEST_F(LedgerReplicatorTest, WitnessThatHasFreedTheLedgerDoesNotCount) {
+TEST_F(LedgerReplicatorTest, ClaimantFindsTheLatestSetThroughRetiredWitnesses) {
+  for (std::size_t index = 0; index < 3; ++index) {
+    set_witnesses(make_set(index + 1, {2 * index, 2 * index + 1}));
+    ASSERT_TRUE(wait_until_settled(index + 1));
+    raise_marks(index + 1);
+    ASSERT_TRUE(wait_for_commit(1ms));
+  }
+  loop.run_for(1s);
+  for (const std::size_t index : {0, 1, 2, 3}) {
+    EXPECT_EQ(witnesses[index]->get_witness().get_entry_count(), 0);
+    EXPECT_THAT(witnesses[index]->get_witness().get_silent_owners(), testing::IsEmpty());
+  }
+  set_paused({0, 3}, true);
+
+  EXPECT_EQ(search_and_claim_tenure(sets.front()).value().entries.at(1).inbound_mark, 3);
+}
+
+TEST_F(LedgerReplicatorTest, RepeatsALostRetirementWhenTheWitnessReturns) {
   set_witnesses(make_set(1, {0, 1, 2}));
   raise_marks(1);
   ASSERT_TRUE(wait_for_commit(1ms));
-  witnesses[0]->get_witness().free_ledger(worker.owner, 1);
-  set_witnesses(make_set(1, {0, 1, 2}));
+  set_paused({0}, true);
+  set_witnesses(make_set(2, {1, 2, 3}));
+  ASSERT_TRUE(wait_until_settled(2));
   loop.run_for(1s);
-  ASSERT_THAT(witnesses[0]->get_witness().get_witnessed_owners(), testing::SizeIs(1));
-  EXPECT_FALSE(claim_tenure({0, 1}).has_value());
-  EXPECT_TRUE(claim_tenure({1, 2}).has_value());
+  ASSERT_EQ(witnesses[0]->get_witness().get_entry_count(), 1);
+
+  set_paused({0}, false);
+  loop.run_for(1s);
+
+  EXPECT_EQ(witnesses[0]->get_witness().get_entry_count(), 0);
+  EXPECT_THAT(witnesses[0]->get_witness().get_silent_owners(), testing::IsEmpty());
 }
 
 TEST_F(LedgerReplicatorTest, DeadProposedSetStallsNothing) {
-  set_paused({3, 4}, true);
+  set_paused({3}, true);
   set_witnesses(make_set(1, {0, 1, 2}));
-  set_witnesses(make_set(1, {0, 1, 2}), make_set(2, {3, 4, 5}));
-  EXPECT_FALSE(wait_until_ready(2));
+  set_witnesses(make_set(2, {3, 4, 5}));
+  EXPECT_FALSE(wait_until_settled(2));
   raise_marks(1);
   EXPECT_TRUE(wait_for_commit(1ms));
 }
@@ -245,8 +264,8 @@ TEST_F(LedgerReplicatorTest, CopiesALargeLedgerAndRetiresTheOldSet) {
   set_witnesses(make_set(1, {0, 1, 2}));
   raise_marks(1, 10'000);
   ASSERT_TRUE(wait_for_commit(20ms));
-  set_witnesses(make_set(1, {0, 1, 2}), make_set(2, {3, 4, 5}));
-  ASSERT_TRUE(wait_until_ready(2));
+  set_witnesses(make_set(2, {3, 4, 5}));
+  ASSERT_TRUE(wait_until_settled(2));
   set_paused({0, 1, 2}, true);
   raise_marks(2, 5000);
   ASSERT_TRUE(wait_for_commit(20ms));
@@ -261,7 +280,7 @@ TEST_F(LedgerReplicatorTest, ClaimDuringTheCopyNeedsBothSets) {
   set_witnesses(make_set(1, {0, 1, 2}));
   raise_marks(1, 10'000);
   ASSERT_TRUE(wait_for_commit(20ms));
-  set_witnesses(make_set(1, {0, 1, 2}), make_set(2, {3, 4, 5}));
+  set_witnesses(make_set(2, {3, 4, 5}));
   ASSERT_TRUE(
       loop.run_until([&] { return witnesses[5]->get_witness().get_entry_count() > 0; }, 1s));
 
@@ -270,18 +289,20 @@ TEST_F(LedgerReplicatorTest, ClaimDuringTheCopyNeedsBothSets) {
   EXPECT_EQ(seal_witnesses({0, 1, 3, 4}).size(), 10'000);
 }
 
-TEST_F(LedgerReplicatorTest, GivesUpItsCountersOnceTheStoreReplacesASetThatItCannotRetire) {
+TEST_F(LedgerReplicatorTest, GivesUpItsCountersOnceASetThatItCannotRetireIsEvicted) {
   set_witnesses(make_set(1, {0, 1, 2}));
   raise_marks(1);
   ASSERT_TRUE(wait_for_commit(1ms));
   set_paused({0, 1}, true);
   raise_marks(2);
-  set_witnesses(make_set(1, {0, 1, 2}), make_set(2, {3, 4, 5}));
-  ASSERT_TRUE(wait_until_ready(2));
-  EXPECT_FALSE(owner.get_replicator().is_sealed());
-
-  set_witnesses(make_set(2, {3, 4, 5}));
-  EXPECT_FALSE(wait_for_commit(1s));
+  proto::WitnessPlan plan = make_plan(make_set(2, {3, 4, 5}));
+  for (const std::size_t index : {0, 1}) {
+    EXPECT_FALSE(owner.get_replicator().is_sealed());
+    plan.set_version(plan.version() + 1);
+    *plan.add_evicted_witnesses() = to_proto(witnesses[index]->get_address().incarnation);
+    owner.modify_replicator().set_witness_plan(plan);
+    EXPECT_FALSE(wait_for_commit(1s));
+  }
   EXPECT_TRUE(owner.get_replicator().is_sealed());
   EXPECT_FALSE(claim_tenure({3, 4, 5}).has_value());
 }

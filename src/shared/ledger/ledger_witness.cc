@@ -1,7 +1,9 @@
 #include "shared/ledger/ledger_witness.h"
 
 #include "proto/release.pb.h"
+#include "shared/common/message_validation.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/ledger/witness_tracker.h"
 #include "shared/packet/prefetch.h"
 
 namespace ipsecgw {
@@ -14,40 +16,79 @@ constexpr int max_entries_per_response = 10;
 LedgerWitness::LedgerWitness(Duration failure_timeout, TimePoint current_time)
     : liveness_(failure_timeout, current_time), detection_time_(current_time) {}
 
+Expected<void, DropReason> LedgerWitness::handle_notice(const NodeMessage& message) {
+  proto::AuthorityNotice notice;
+  if (!notice.ParseFromArray(message.payload.data(), static_cast<int>(message.payload.size())) ||
+      !has_valid_addresses(notice) || notice.sets().empty() || notice.sets_size() > 2) {
+    return make_unexpected(DropReason::malformed_node_message);
+  }
+  const WorkerId worker = to_worker_id(notice.worker());
+  if (sealed_owners_.contains(worker.owner)) return {};
+  ledgers_[worker.owner].join_revision = notice.join_revision();
+  WorkerLedger& ledger = ledgers_[worker.owner].workers[worker.index];
+  ledger.address = message.sender;
+  if (notice.version() > ledger.authority.version) {
+    ledger.sets.assign(notice.sets().begin(), notice.sets().end());
+    ledger.authority = {notice.version(), get_witness_set_id(notice.sets(0)),
+                        notice.sets_size() == 2 ? get_witness_set_id(notice.sets(1)) : 0};
+  }
+  if (notice.retired_plan_version() > ledger.retired_plan_version &&
+      notice.retired_plan_version() >= ledger.plan_version) {
+    ledger = {.authority = ledger.authority,
+              .sets = std::move(ledger.sets),
+              .address = ledger.address,
+              .retired_plan_version = notice.retired_plan_version()};
+  }
+  return {};
+}
+
+LedgerWitness::WorkerLedger* LedgerWitness::find_ledger(const WorkerId& worker) {
+  const auto ledger = ledgers_.find(worker.owner);
+  if (ledger == ledgers_.end()) return nullptr;
+  const auto worker_ledger = ledger->second.workers.find(worker.index);
+  return worker_ledger == ledger->second.workers.end() ? nullptr : &worker_ledger->second;
+}
+
 Expected<void, DropReason> LedgerWitness::handle_update(const NodeMessage& message,
                                                         TimePoint current_time) {
   const std::optional<UpdateHeader> header = parse_update(message.payload, parsed_records_);
   if (!header) return make_unexpected(DropReason::malformed_node_message);
   const OwnerId& owner = header->worker.owner;
   if (sealed_owners_.contains(owner)) {
-    queue_acknowledgement(message.sender, {.worker = header->worker, .is_sealed = true});
+    queue_acknowledgement(message.sender, {header->worker, 0, {}, AcknowledgementKind::sealed});
     return {};
   }
-  const auto freed = freed_revisions_.find(owner);
-  if (freed != freed_revisions_.end() && header->revision <= freed->second) return {};
-
-  Ledger& ledger = ledgers_[owner];
-  ledger.revision = std::max(ledger.revision, header->revision);
-  WorkerLedger& worker_ledger = ledger.workers[header->worker.index];
-  apply_update(*header, worker_ledger);
+  WorkerLedger* const ledger = find_ledger(header->worker);
+  if (ledger != nullptr && header->plan_version <= ledger->retired_plan_version) return {};
+  // An update that has overtaken its notice is applied too, because a quorum may not need it again.
   liveness_.advance_time(current_time);
-  const Duration time = liveness_.get_observed_time();
-  if (time - std::exchange(worker_ledger.last_receive_time, time) >
-      liveness_.get_timings().steady_max_gap) {
-    worker_ledger.last_gap_time = time;
+  if (ledger != nullptr) apply_update(*header, *ledger);
+  if (ledger == nullptr || ledger->authority.version < header->authority_version) {
+    queue_acknowledgement(
+        message.sender, {.worker = header->worker, .kind = AcknowledgementKind::unknown_authority});
+    return {};
+  }
+  WorkerLedger& worker_ledger = *ledger;
+  if (header->number != 0 && header->round >= worker_ledger.checkpoint_round) {
+    worker_ledger.received.merge_numbers({.highest = header->number, .bitmap = 1});
   }
   // A detection that is due soon runs now, which saves it a wake-up of its own.
   if (detection_time_ - current_time < liveness_.get_timings().heartbeat_interval * 3 / 4) {
     detection_time_ = current_time;
   }
-  queue_acknowledgement(
-      message.sender,
-      {.worker = header->worker, .revision = ledger.revision, .received = worker_ledger.received});
+  queue_acknowledgement(message.sender, {.worker = header->worker,
+                                         .plan_version = worker_ledger.plan_version,
+                                         .received = worker_ledger.received});
   return {};
 }
 
 void LedgerWitness::apply_update(const UpdateHeader& header, WorkerLedger& ledger) const {
-  if (header.authority.version > ledger.authority.version) ledger.authority = header.authority;
+  const Duration time = liveness_.get_observed_time();
+  if (time - std::exchange(ledger.last_receive_time, time) >
+      liveness_.get_timings().steady_max_gap) {
+    ledger.last_gap_time = time;
+  }
+  ledger.plan_version = std::max(ledger.plan_version, header.plan_version);
   if (header.checkpoint_round > ledger.checkpoint_round) {
     ledger.checkpoint_round = header.checkpoint_round;
     absl::erase_if(ledger.entries, [&](const auto& entry) {
@@ -69,7 +110,6 @@ void LedgerWitness::apply_update(const UpdateHeader& header, WorkerLedger& ledge
     entry.record.merge_counters(record);
     entry.round = std::max(entry.round, header.round);
   }
-  ledger.received.merge_numbers({.highest = header.number, .bitmap = 1});
 }
 
 void LedgerWitness::queue_acknowledgement(const NodeAddress& recipient,
@@ -102,11 +142,10 @@ std::vector<proto::ClaimResponse> LedgerWitness::handle_claim(const proto::Claim
   proto::ClaimResponse header;
   header.set_tunnel_index(claim.tunnel_index());
   header.set_tenure(claim.tenure());
-  if (!seal_ledger(source.owner)) return {header};
-  const auto worker = ledgers_.at(source.owner).workers.find(source.index);
-  if (worker == ledgers_.at(source.owner).workers.end()) return {header};
+  seal_ledger(source.owner);
+  if (find_ledger(source) == nullptr) return {header};
 
-  WorkerLedger& ledger = worker->second;
+  WorkerLedger& ledger = *find_ledger(source);
   if (ledger.sealed_tenures.empty()) {
     for (const auto& [key, entry] : ledger.entries) {
       SealedEntries& tenure = ledger.sealed_tenures[entry.record.tenure];
@@ -122,9 +161,9 @@ std::vector<proto::ClaimResponse> LedgerWitness::handle_claim(const proto::Claim
   std::ranges::sort(tenure.entries, {}, [](const Entry* entry) { return entry->record.sa_id; });
 
   header.set_successor(tenure.successor);
-  header.set_authority(copy_to_string(encode_authority(ledger.authority)));
-  const auto freed = freed_revisions_.find(source.owner);
-  if (freed != freed_revisions_.end()) header.set_freed_revision(freed->second);
+  header.set_authority_version(ledger.authority.version);
+  header.set_current_set_id(ledger.authority.current_set_id);
+  header.set_next_set_id(ledger.authority.next_set_id);
   header.set_checkpoint_round(ledger.checkpoint_round);
   header.set_entry_count(static_cast<std::uint32_t>(tenure.entries.size()));
   std::vector<proto::ClaimResponse> parts{header};
@@ -141,14 +180,17 @@ std::vector<proto::ClaimResponse> LedgerWitness::handle_claim(const proto::Claim
     if (entry->record.peer.port != 0) *message.mutable_peer() = to_proto(entry->record.peer);
     message.set_round(entry->round);
   }
+  if (claim.needs_sets()) {
+    parts.emplace_back(header).mutable_sets()->Add(ledger.sets.begin(), ledger.sets.end());
+  }
   return parts;
 }
 
 void LedgerWitness::free_ledger(const OwnerId& owner, Revision revision) {
   const auto iterator = ledgers_.find(owner);
-  if (iterator == ledgers_.end() || iterator->second.revision > revision) return;
+  if (iterator == ledgers_.end() || iterator->second.join_revision > revision) return;
   ledgers_.erase(iterator);
-  freed_revisions_[owner] = revision;
+  sealed_owners_.insert(owner);
 }
 
 bool LedgerWitness::detect_silent_owners(TimePoint current_time) {
@@ -161,11 +203,15 @@ bool LedgerWitness::detect_silent_owners(TimePoint current_time) {
     if (sealed_owners_.contains(owner)) continue;
     Duration remaining_time = Duration::max();
     for (const auto& [worker_index, worker_ledger] : ledger.workers) {
+      if (worker_ledger.plan_version == 0) continue;
       const bool is_steady =
           worker_ledger.last_receive_time - worker_ledger.last_gap_time >= timings.steady_duration;
       const Duration timeout = is_steady ? timings.steady_timeout : timings.failure_timeout;
-      remaining_time = std::min(remaining_time,
-                                timeout - liveness_.get_silence(worker_ledger.last_receive_time));
+      const Duration silence = liveness_.get_silence(worker_ledger.last_receive_time);
+      remaining_time = std::min(remaining_time, timeout - silence);
+      if (silence < timeout) continue;
+      queue_acknowledgement(worker_ledger.address, {.worker = {owner, worker_index},
+                                                    .kind = AcknowledgementKind::silent_owner});
     }
     if (remaining_time <= 0s) {
       silent_owners.push_back(owner);
@@ -182,6 +228,34 @@ std::vector<OwnerId> LedgerWitness::get_witnessed_owners() const {
   std::vector<OwnerId> owners;
   owners.reserve(ledgers_.size());
   for (const auto& [owner, ledger] : ledgers_) owners.push_back(owner);
+  return owners;
+}
+
+bool LedgerWitness::has_ledger(const OwnerId& owner) const {
+  const auto ledger = ledgers_.find(owner);
+  return ledger != ledgers_.end() &&
+         std::ranges::any_of(ledger->second.workers,
+                             [](const auto& entry) { return entry.second.plan_version != 0; });
+}
+
+std::vector<proto::WitnessSet> LedgerWitness::list_witness_sets(const OwnerId& owner) const {
+  std::vector<proto::WitnessSet> sets;
+  const auto ledger = ledgers_.find(owner);
+  if (ledger == ledgers_.end()) return sets;
+  for (const auto& [worker_index, worker] : ledger->second.workers) {
+    for (const proto::WitnessSet& set : worker.sets) {
+      if (std::ranges::count(sets, set.generation(), &proto::WitnessSet::generation) == 0) {
+        sets.push_back(set);
+      }
+    }
+  }
+  std::ranges::sort(sets, {}, &proto::WitnessSet::generation);
+  return sets;
+}
+
+std::vector<OwnerId> LedgerWitness::list_sealed_owners() const {
+  std::vector<OwnerId> owners = get_witnessed_owners();
+  std::erase_if(owners, [this](const OwnerId& owner) { return !sealed_owners_.contains(owner); });
   return owners;
 }
 

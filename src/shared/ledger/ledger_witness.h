@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "proto/membership.pb.h"
 #include "shared/common/liveness_monitor.h"
 #include "shared/ledger/ledger_message.h"
 #include "shared/ledger/node_channel.h"
@@ -22,10 +23,12 @@ class LedgerWitness {
  public:
   LedgerWitness(Duration failure_timeout, TimePoint current_time);
 
-  // message has the kind ledger_update. The first update of an owner creates its ledger.
+  // message has the kind ledger_authority. The first one of an owner creates its ledger.
+  Expected<void, DropReason> handle_notice(const NodeMessage& message);
+  // message has the kind ledger_update.
   Expected<void, DropReason> handle_update(const NodeMessage& message, TimePoint current_time);
   // Answers each worker that has sent since the last call with one datagram, and flushes channel.
-  // Call it after each batch of updates.
+  // Call it after each batch of updates, and after detect_silent_owners().
   void send_acknowledgements(NodeChannel& channel);
 
   // Refuses every later update of owner. Returns whether this process holds such a ledger.
@@ -34,8 +37,8 @@ class LedgerWitness {
   // of the answer, each of which fits a datagram.
   [[nodiscard]] std::vector<proto::ClaimResponse> handle_claim(const proto::Claim& claim);
 
-  // Takes one of the obsolete_owners of a NodeDirective, with that directive's revision. Keeps the
-  // seal, and spares a ledger whose owner has named this witness at a later revision.
+  // Takes one of the obsolete_owners of a NodeDirective, with that directive's revision. Seals the
+  // ledger as well. Spares the ledger of an owner that joined after that revision.
   void free_ledger(const OwnerId& owner, Revision revision);
 
   // Returns whether get_silent_owners() changed. Does nothing before get_deadline().
@@ -46,10 +49,15 @@ class LedgerWitness {
   // if it is steady, for steady_timeout.
   [[nodiscard]] const std::vector<OwnerId>& get_silent_owners() const { return silent_owners_; }
   [[nodiscard]] std::vector<OwnerId> get_witnessed_owners() const;
-  [[nodiscard]] bool has_ledger(const OwnerId& owner) const { return ledgers_.contains(owner); }
+  // False once the owner has retired this witness.
+  [[nodiscard]] bool has_ledger(const OwnerId& owner) const;
   [[nodiscard]] bool is_sealed(const OwnerId& owner) const {
     return sealed_owners_.contains(owner);
   }
+  // Returns the latest sets that the owner's workers have named, by ascending generation.
+  [[nodiscard]] std::vector<proto::WitnessSet> list_witness_sets(const OwnerId& owner) const;
+  // Returns the sealed owners of which this process holds a ledger.
+  [[nodiscard]] std::vector<OwnerId> list_sealed_owners() const;
   // Counts the entries of SAs.
   [[nodiscard]] std::size_t get_entry_count() const;
 
@@ -67,14 +75,20 @@ class LedgerWitness {
     absl::flat_hash_map<LedgerKey, Entry> entries;
     absl::flat_hash_map<TenureId, SealedEntries> sealed_tenures;  // Filled by the first claim.
     std::size_t sa_count = 0;
+    // A retirement keeps these, so that a claimant can follow the owner's moves.
     LedgerAuthority authority;
+    std::vector<proto::WitnessSet> sets;
+    NodeAddress address;
+    std::uint64_t retired_plan_version = 0;  // Updates at or below it are refused.
+
+    std::uint64_t plan_version = 0;  // The highest in any update since the retirement, or zero.
     LedgerRound checkpoint_round = 0;
     UpdateSet received;
     Duration last_receive_time{};
     Duration last_gap_time{};  // See LivenessTimings::steady_duration.
   };
   struct Ledger {
-    Revision revision = 0;  // The highest in any update.
+    Revision join_revision = 0;
     std::map<WorkerIndex, WorkerLedger> workers;
   };
   struct PendingAcknowledgement {
@@ -82,6 +96,7 @@ class LedgerWitness {
     Acknowledgement acknowledgement;
   };
 
+  [[nodiscard]] WorkerLedger* find_ledger(const WorkerId& worker);
   void apply_update(const UpdateHeader& header, WorkerLedger& ledger) const;
   void queue_acknowledgement(const NodeAddress& recipient, const Acknowledgement& acknowledgement);
 
@@ -89,7 +104,6 @@ class LedgerWitness {
   TimePoint detection_time_;
   std::map<OwnerId, Ledger> ledgers_;
   std::set<OwnerId> sealed_owners_;
-  std::map<OwnerId, Revision> freed_revisions_;  // Updates at or below it are refused.
   std::vector<OwnerId> silent_owners_;
   std::vector<LedgerRecord> parsed_records_;
   std::vector<PendingAcknowledgement> pending_acknowledgements_;

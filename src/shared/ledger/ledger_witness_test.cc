@@ -4,6 +4,8 @@
 
 #include "proto/release.pb.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/common/testing/seeded_random.h"
+#include "shared/packet/testing/recording_output.h"
 
 namespace ipsecgw {
 namespace {
@@ -15,14 +17,28 @@ constexpr OwnerId owner{1, 2};
 
 class LedgerWitnessTest : public testing::Test {
  protected:
-  static Bytes encode_update(const UpdateHeader& header, const std::vector<LedgerRecord>& records) {
+  static Bytes encode_update(UpdateHeader header, const std::vector<LedgerRecord>& records) {
+    header.plan_version = std::max<std::uint64_t>(header.plan_version, 1);
     Bytes payload(UpdateHeader::encoded_size);
     write_update_header(header, payload);
     for (const LedgerRecord& record : records) append_record(record, payload);
     return payload;
   }
 
+  void deliver_notice(const WorkerId& worker, std::uint32_t version,
+                      std::uint64_t retired_plan_version = 0) {
+    proto::AuthorityNotice notice;
+    *notice.mutable_worker() = to_proto(worker);
+    notice.set_join_revision(10);
+    notice.set_version(version);
+    notice.add_sets()->set_generation(version);
+    notice.set_retired_plan_version(retired_plan_version);
+    const std::string payload = notice.SerializeAsString();
+    ASSERT_TRUE(witness_.handle_notice({.payload = as_byte_span(payload)}));
+  }
+
   void deliver_update(const UpdateHeader& header, const std::vector<LedgerRecord>& records = {}) {
+    deliver_notice(header.worker, /*version=*/1);
     ASSERT_TRUE(witness_.handle_update({.payload = encode_update(header, records)}, time_));
   }
 
@@ -44,11 +60,11 @@ class LedgerWitnessTest : public testing::Test {
 
 TEST_F(LedgerWitnessTest, UnknownLedgerIsNotEmptyAndStaysUnknown) {
   EXPECT_FALSE(witness_.seal_ledger(owner));
-  deliver_update({.worker = {owner}, .revision = 1});
+  deliver_update({.worker = {owner}});
   EXPECT_FALSE(witness_.seal_ledger(owner));
 
   const OwnerId idle_owner{3, 4};
-  deliver_update({.worker = {idle_owner}, .revision = 1});
+  deliver_update({.worker = {idle_owner}});
   EXPECT_TRUE(witness_.seal_ledger(idle_owner));
 }
 
@@ -75,25 +91,51 @@ TEST_F(LedgerWitnessTest, LateDuplicateDoesNotRestoreDeletedEntry) {
   EXPECT_EQ(witness_.get_entry_count(), 1);
 }
 
-TEST_F(LedgerWitnessTest, FreesLedgerOnlyByDirectiveAsNewAsOwnersView) {
-  deliver_update({.worker = {owner}, .revision = 10});
+TEST_F(LedgerWitnessTest, FreesLedgerForGoodButOnlyByDirectiveAsNewAsOwnersJoin) {
+  deliver_update({.worker = {owner}});
   witness_.free_ledger(owner, 9);
   EXPECT_THAT(witness_.get_witnessed_owners(), ElementsAre(owner));
 
-  witness_.free_ledger(owner, 11);
-  deliver_update({.worker = {owner}, .revision = 10});
+  witness_.free_ledger(owner, 10);
+  deliver_update({.worker = {owner}, .plan_version = 2});
   EXPECT_THAT(witness_.get_witnessed_owners(), IsEmpty());
-
-  deliver_update({.worker = {owner}, .revision = 12});
-  EXPECT_THAT(witness_.get_witnessed_owners(), ElementsAre(owner));
 }
 
-TEST_F(LedgerWitnessTest, SealOutlivesFreedLedger) {
-  deliver_update({.worker = {owner}, .revision = 10});
-  ASSERT_TRUE(witness_.seal_ledger(owner));
-  witness_.free_ledger(owner, 11);
-  deliver_update({.worker = {owner}, .revision = 12});
-  EXPECT_THAT(witness_.get_witnessed_owners(), IsEmpty());
+TEST_F(LedgerWitnessTest, AcknowledgesAnUpdateOnlyWithItsAuthority) {
+  SeededRandom random(1);
+  RecordingOutput output;
+  NodeChannel channel({}, Bytes(32), 1472, random, output);
+  const auto get_answer = [&](UpdateNumber number, std::uint32_t authority_version) {
+    deliver_update(
+        {.worker = {owner}, .number = number, .round = 1, .authority_version = authority_version});
+    witness_.send_acknowledgements(channel);
+    Bytes datagram = output.take_datagrams().at(0).payload;
+    return parse_acknowledgement(channel.open_datagram({.payload = datagram})->payload).value();
+  };
+  EXPECT_EQ(get_answer(2, /*authority_version=*/2).kind, AcknowledgementKind::unknown_authority);
+  EXPECT_FALSE(get_answer(1, /*authority_version=*/1).received.contains(2));
+
+  deliver_notice({owner}, /*version=*/2);
+
+  EXPECT_TRUE(get_answer(2, /*authority_version=*/2).received.contains(2));
+  EXPECT_EQ(witness_.list_witness_sets(owner).at(0).generation(), 2);
+}
+
+TEST_F(LedgerWitnessTest, RetirementFreesOnlyWhatPlansUpToItsOwnHaveSent) {
+  const auto deliver_entry = [this](std::uint64_t plan_version) {
+    deliver_update({.worker = {owner}, .plan_version = plan_version, .number = 1, .round = 1},
+                   {{1, 7}});
+  };
+  deliver_entry(5);
+  deliver_notice({owner}, /*version=*/2, /*retired_plan_version=*/4);
+  EXPECT_EQ(witness_.get_entry_count(), 1);
+
+  deliver_notice({owner}, /*version=*/2, /*retired_plan_version=*/5);
+  deliver_entry(5);
+  EXPECT_EQ(witness_.get_entry_count(), 0);
+
+  deliver_entry(6);
+  EXPECT_EQ(witness_.get_entry_count(), 1);
 }
 
 TEST_F(LedgerWitnessTest, ReportsOwnerWhileAnyWorkerIsSilent) {

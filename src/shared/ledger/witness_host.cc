@@ -5,6 +5,26 @@
 
 namespace ipsecgw {
 
+void WitnessReport::add_locations(
+    google::protobuf::RepeatedPtrField<proto::LedgerLocation>& locations) const {
+  for (const std::string& location : ledger_locations) locations.Add()->ParseFromString(location);
+}
+
+WitnessReport make_witness_report(const LedgerWitness& witness) {
+  WitnessReport report{witness.get_witnessed_owners(), witness.get_silent_owners()};
+  for (const auto& owners : {report.silent_owners, witness.list_sealed_owners()}) {
+    for (const OwnerId& owner : owners) {
+      proto::LedgerLocation location;
+      *location.mutable_owner() = to_proto(owner);
+      for (proto::WitnessSet& set : witness.list_witness_sets(owner)) {
+        *location.add_sets() = std::move(set);
+      }
+      report.ledger_locations.push_back(location.SerializeAsString());
+    }
+  }
+  return report;
+}
+
 WitnessHost::WitnessHost(const WitnessOptions& options, DatagramOutput& output,
                          RandomSource& random, DropCounters& drops, TimePoint current_time)
     : options_(options),
@@ -38,6 +58,9 @@ std::optional<proto::WitnessVote> WitnessHost::make_vote(const OwnerId& owner) c
   *vote.mutable_owner() = to_proto(owner);
   vote.set_is_silent(witness_.is_sealed(owner) ||
                      std::ranges::binary_search(witness_.get_silent_owners(), owner));
+  for (proto::WitnessSet& set : witness_.list_witness_sets(owner)) {
+    *vote.add_witness_sets() = std::move(set);
+  }
   return vote;
 }
 
@@ -60,6 +83,8 @@ Expected<void, DropReason> WitnessHost::handle_datagram(const ReceivedDatagram& 
   switch (message.kind) {
     case NodeMessageKind::ledger_update:
       return witness_.handle_update(message, current_time);
+    case NodeMessageKind::ledger_authority:
+      return witness_.handle_notice(message);
     case NodeMessageKind::claim:
       return answer_claims(message);
     case NodeMessageKind::claim_from_relay: {
@@ -91,7 +116,8 @@ Expected<void, DropReason> WitnessHost::answer_claims(const NodeMessage& message
 TimePoint WitnessHost::run_iteration(TimePoint current_time) {
   if (current_time >= witness_.get_deadline()) {
     witness_.detect_silent_owners(current_time);
-    WitnessReport report{witness_.get_witnessed_owners(), witness_.get_silent_owners()};
+    if (channel_) witness_.send_acknowledgements(*channel_);
+    WitnessReport report = make_witness_report(witness_);
     if (report != last_report_) {
       last_report_ = report;
       report_handler_(std::move(report));

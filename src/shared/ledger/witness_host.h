@@ -20,9 +20,13 @@ struct WitnessOptions {
 struct WitnessReport {
   std::vector<OwnerId> witnessed_owners;
   std::vector<OwnerId> silent_owners;
+  std::vector<std::string> ledger_locations;  // Serialized, of the silent and the sealed owners.
 
+  void add_locations(google::protobuf::RepeatedPtrField<proto::LedgerLocation>& locations) const;
   bool operator==(const WitnessReport&) const = default;
 };
+
+[[nodiscard]] WitnessReport make_witness_report(const LedgerWitness& witness);
 
 // Sans-I/O and not thread-safe. Call run_iteration() by the time that it last returned.
 class WitnessHost {

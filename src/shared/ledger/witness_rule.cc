@@ -100,6 +100,12 @@ proto::WitnessSet make_witness_set(std::uint64_t generation, const WitnessCandid
   return set;
 }
 
+bool contains_witness(const proto::WitnessSet& set, const IncarnationId& witness) {
+  return absl::c_any_of(set.witnesses(), [&](const proto::Witness& member) {
+    return to_incarnation_id(member.incarnation()) == witness;
+  });
+}
+
 bool has_same_members(const proto::WitnessSet& first, const proto::WitnessSet& second) {
   return (first.generation() == 0) == (second.generation() == 0) &&
          absl::c_is_permutation(first.witnesses(), second.witnesses(),

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "proto/membership.pb.h"
+#include "shared/common/identifiers.h"
 
 namespace ipsecgw {
 
@@ -29,6 +30,7 @@ struct WitnessSelection {
 
 [[nodiscard]] proto::WitnessSet make_witness_set(std::uint64_t generation,
                                                  const WitnessCandidates& members);
+[[nodiscard]] bool contains_witness(const proto::WitnessSet& set, const IncarnationId& witness);
 [[nodiscard]] bool has_same_members(const proto::WitnessSet& first,
                                     const proto::WitnessSet& second);
 

@@ -5,6 +5,7 @@
 #include "proto/membership.pb.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/ledger/quorum.h"
+#include "shared/ledger/witness_rule.h"
 
 namespace ipsecgw {
 namespace {
@@ -27,8 +28,10 @@ std::uint64_t get_witness_set_id(const proto::WitnessSet& set) {
 WitnessTracker::WitnessTracker(Duration failure_timeout, TimePoint current_time)
     : liveness_(failure_timeout, current_time) {}
 
-void WitnessTracker::set_members(Revision revision, const proto::WitnessSet& current,
-                                 const proto::WitnessSet& next, const proto::WitnessSet& stored) {
+std::vector<NodeAddress> WitnessTracker::set_members(std::uint64_t plan_version,
+                                                     const proto::WitnessSet& current,
+                                                     const proto::WitnessSet& next,
+                                                     const proto::WitnessSet& stored) {
   const std::uint64_t previous_next_id = std::exchange(next_id_, get_witness_set_id(next));
   current_id_ = get_witness_set_id(current);
   for (Witness& witness : witnesses_) witness.is_current = witness.is_next = false;
@@ -38,20 +41,27 @@ void WitnessTracker::set_members(Revision revision, const proto::WitnessSet& cur
   for (const proto::Witness& member : next.witnesses()) {
     find_or_add_witness(member).is_next = true;
   }
+  std::vector<NodeAddress> former_witnesses;
   std::erase_if(witnesses_, [&](const Witness& witness) {
-    return !witness.is_current && !witness.is_next &&
-           absl::c_none_of(stored.witnesses(), [&](const proto::Witness& member) {
-             return get_address(member) == witness.address;
-           });
+    if (witness.is_member() || contains_witness(stored, witness.address.incarnation)) return false;
+    former_witnesses.push_back(witness.address);
+    return true;
   });
   for (const proto::Witness& member : stored.witnesses()) find_or_add_witness(member);
   for (Witness& witness : witnesses_) {
-    // A record that this worker never saw may have dropped a witness that is proposed again.
+    // An earlier acknowledgement may be from before a retirement.
     if (witness.is_current || !witness.is_next || next_id_ == previous_next_id) continue;
-    witness.first_revision = revision;
+    witness.first_plan_version = plan_version;
     witness.has_answered = false;
     witness.received = {};
   }
+  return former_witnesses;
+}
+
+WitnessTracker::Witness* WitnessTracker::find_witness(const IncarnationId& incarnation) {
+  const auto witness = std::ranges::find(
+      witnesses_, incarnation, [](const Witness& member) { return member.address.incarnation; });
+  return witness == witnesses_.end() ? nullptr : &*witness;
 }
 
 WitnessTracker::Witness& WitnessTracker::find_or_add_witness(const proto::Witness& member) {
@@ -66,15 +76,11 @@ WitnessTracker::Witness& WitnessTracker::find_or_add_witness(const proto::Witnes
 
 void WitnessTracker::record_acknowledgement(const IncarnationId& sender,
                                             const Acknowledgement& acknowledgement) {
-  for (Witness& witness : witnesses_) {
-    if (witness.address.incarnation != sender ||
-        acknowledgement.revision < witness.first_revision) {
-      continue;
-    }
-    witness.has_answered = true;
-    witness.last_receive_time = liveness_.get_observed_time();
-    witness.received.merge_numbers(acknowledgement.received);
-  }
+  Witness* witness = find_witness(sender);
+  if (witness == nullptr || acknowledgement.plan_version < witness->first_plan_version) return;
+  witness->has_answered = true;
+  witness->last_receive_time = liveness_.get_observed_time();
+  witness->received.merge_numbers(acknowledgement.received);
 }
 
 template <typename QuorumFunction, typename Predicate>
@@ -101,10 +107,15 @@ bool WitnessTracker::has_responsive_quorum(WitnessSetKind kind) const {
                     [this](const Witness& witness) { return !is_silent(witness); });
 }
 
-bool WitnessTracker::has_contacted_quorum(WitnessSetKind kind) const {
-  return has_quorum(
-      kind, [](std::size_t count) { return std::min(count, get_seal_quorum(count)); },
-      [](const Witness& witness) { return witness.has_answered; });
+bool WitnessTracker::has_contacted_members(WitnessSetKind kind) const {
+  return has_quorum(kind, std::identity(),
+                    [](const Witness& witness) { return witness.has_answered; });
+}
+
+bool WitnessTracker::can_regain_quorum(std::span<const IncarnationId> evicted) const {
+  return has_quorum(WitnessSetKind::current, get_write_quorum, [&](const Witness& witness) {
+    return !is_silent(witness) || !absl::c_linear_search(evicted, witness.address.incarnation);
+  });
 }
 
 }  // namespace ipsecgw

@@ -26,18 +26,25 @@ class WitnessTracker {
     bool is_tie_breaker = false;
     bool is_current = false;
     bool is_next = false;
-    Revision first_revision = 0;  // Every later revision of the record names this witness.
+    std::uint64_t first_plan_version = 0;  // No later plan has retired this witness.
+    std::uint32_t sent_authority_version = 0;
     bool has_answered = false;
     Duration last_receive_time{};  // Observed time. Initially that at which it became a member.
     UpdateSet received;
+
+    [[nodiscard]] bool is_member() const { return is_current || is_next; }
   };
 
   WitnessTracker(Duration failure_timeout, TimePoint current_time);
 
   // Keeps the acknowledgements of those witnesses that cannot have freed the ledger meanwhile.
-  // The members of stored are in no quorum, but would report the owner if it sent them nothing.
-  void set_members(Revision revision, const proto::WitnessSet& current,
-                   const proto::WitnessSet& next, const proto::WitnessSet& stored);
+  // The members of stored are in no quorum, but a claimant may start its search from them. Returns
+  // the witnesses that are no longer in any of the three.
+  [[nodiscard]] std::vector<NodeAddress> set_members(std::uint64_t plan_version,
+                                                     const proto::WitnessSet& current,
+                                                     const proto::WitnessSet& next,
+                                                     const proto::WitnessSet& stored);
+  [[nodiscard]] Witness* find_witness(const IncarnationId& incarnation);
   void advance_time(TimePoint current_time) { liveness_.advance_time(current_time); }
   // Ignores a sender that is not a member, and an acknowledgement from an earlier membership.
   void record_acknowledgement(const IncarnationId& sender, const Acknowledgement& acknowledgement);
@@ -45,13 +52,16 @@ class WitnessTracker {
   // Each returns false for a set of generation zero.
   [[nodiscard]] bool has_write_quorum(WitnessSetKind kind, UpdateNumber number) const;
   [[nodiscard]] bool has_responsive_quorum(WitnessSetKind kind) const;
-  // Whether a seal quorum knows that the ledger exists, or the set has no member.
-  [[nodiscard]] bool has_contacted_quorum(WitnessSetKind kind) const;
+  // Whether every member knows that the ledger exists.
+  [[nodiscard]] bool has_contacted_members(WitnessSetKind kind) const;
+  // Whether a write quorum is left without the members that are both silent and among evicted.
+  [[nodiscard]] bool can_regain_quorum(std::span<const IncarnationId> evicted) const;
 
   [[nodiscard]] std::uint64_t get_set_id(WitnessSetKind kind) const {
     return kind == WitnessSetKind::current ? current_id_ : next_id_;
   }
   [[nodiscard]] const std::vector<Witness>& get_witnesses() const { return witnesses_; }
+  [[nodiscard]] std::span<Witness> get_mutable_witnesses() { return witnesses_; }
   [[nodiscard]] Duration get_silence(const Witness& witness) const {
     return liveness_.get_silence(witness.last_receive_time);
   }

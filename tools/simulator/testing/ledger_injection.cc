@@ -12,9 +12,8 @@ void raise_outbound_limits(Cluster& cluster, TunnelIndex index, std::uint64_t li
   const proto::PlacementRecord& placement = *state.placements.find_record(index);
   const WorkerId worker = to_worker_id(placement.worker());
   Bytes payload(UpdateHeader::encoded_size);
-  write_update_header(
-      {.worker = worker, .revision = state.get_revision(), .number = 1, .round = ~LedgerRound{0}},
-      payload);
+  write_update_header({.worker = worker, .plan_version = 1, .number = 1, .round = ~LedgerRound{0}},
+                      payload);
   for (const proto::ChildSaSummary& child : state.sessions.find_record(index)->child_sas()) {
     append_record({.tenure = make_tenure_id(worker, index, placement.epoch()),
                    .sa_id = child.sa_id(),

@@ -2,6 +2,7 @@
 
 #include "control_plane/membership/node_records.h"
 #include "shared/common/liveness_timings.h"
+#include "shared/ledger/witness_host.h"
 #include "shared/rpc/member_config.h"
 
 namespace ipsecgw {
@@ -27,6 +28,7 @@ void SimulatedNode::start_owner() {
   ++owner_.low;
   has_former_owner_ |= directive_.has_record();
   directive_.Clear();
+  witness_selector_ = {};
   ledger_.start_replicator({owner_, 0});
 }
 
@@ -55,8 +57,7 @@ void SimulatedNode::apply_directive(const proto::NodeDirective& directive) {
     return;
   }
   directive_ = directive;
-  ledger_.modify_replicator().set_witnesses(directive.revision(), directive.record().witness_set(),
-                                            directive.record().proposed_witness_set());
+  witness_selector_.handle_directive(directive);
 }
 
 void SimulatedNode::send_status_if_due() {
@@ -66,15 +67,20 @@ void SimulatedNode::send_status_if_due() {
   *status.mutable_node() = descriptor_;
   *status.mutable_owner() = to_proto(owner_);
   status.set_directive_revision(directive_.revision());
-  status.set_ready_witness_generation(ledger_.get_replicator().get_ready_generation());
+  const std::vector<IncarnationId> silent_witnesses =
+      ledger_.get_replicator().get_silent_witnesses();
+  if (witness_selector_.update_plan(ledger_.get_replicator().get_settled_generation(),
+                                    {silent_witnesses.begin(), silent_witnesses.end()},
+                                    default_failure_timeout, loop_.get_time())) {
+    ledger_.modify_replicator().set_witness_plan(witness_selector_.get_plan());
+  }
+  witness_selector_.complete_status(status);
+  make_witness_report(ledger_.get_witness()).add_locations(*status.mutable_ledger_locations());
   for (const OwnerId& owner : ledger_.get_witness().get_silent_owners()) {
     *status.add_silent_owners() = to_proto(owner);
   }
   for (const OwnerId& owner : ledger_.get_witness().get_witnessed_owners()) {
     *status.add_witnessed_owners() = to_proto(owner);
-  }
-  for (const IncarnationId& witness : ledger_.get_replicator().get_silent_witnesses()) {
-    *status.add_silent_witnesses() = to_proto(witness);
   }
   for (const std::string& group : responsive_frontend_groups) {
     status.add_responsive_frontend_groups(group);
@@ -85,6 +91,9 @@ void SimulatedNode::send_status_if_due() {
   last_status_ = std::move(serialized);
   next_status_time_ =
       loop_.get_time() + LivenessTimings(default_failure_timeout).node_status_interval;
+  status_timer_.start_once(next_status_time_ - loop_.get_time(), [this] {
+    if (!ledger_.is_paused()) send_status_if_due();
+  });
   status.set_sequence_number(++status_count_);
   transport_->send_to_controllers(message);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "shared/ledger/testing/ledger_process.h"
+#include "shared/ledger/witness_selector.h"
 #include "shared/rpc/testing/memory_network.h"
 
 namespace ipsecgw {
@@ -16,6 +17,9 @@ class SimulatedNode {
   [[nodiscard]] const OwnerId& get_owner() const { return owner_; }
   [[nodiscard]] LedgerProcess& get_ledger() { return ledger_; }
   [[nodiscard]] const proto::NodeDirective& get_directive() const { return directive_; }
+  [[nodiscard]] const proto::WitnessSet& get_witness_set() const {
+    return witness_selector_.get_settled_set();
+  }
 
   std::vector<std::string> responsive_frontend_groups;  // For its statuses.
 
@@ -32,9 +36,11 @@ class SimulatedNode {
   OwnerId owner_;
   bool has_former_owner_ = false;
   proto::NodeDirective directive_;
+  WitnessSelector witness_selector_;
   std::string last_status_;
   std::uint64_t status_count_ = 0;
   TimePoint next_status_time_;
+  Timer status_timer_{loop_};
 };
 
 }  // namespace ipsecgw

@@ -34,6 +34,9 @@ class MemoryNode {
   [[nodiscard]] const WorkerCounters& get_counters(WorkerIndex index) const {
     return threads_[index].counters;
   }
+  [[nodiscard]] const proto::WitnessSet& get_witness_set() const {
+    return agent_->get_witness_set();
+  }
   [[nodiscard]] const WitnessHost& get_witness() const { return *witness_; }
   // Passes datagram to the first worker. Unlike the network, it can carry an aggregate.
   void receive_link_datagram(const ReceivedDatagram& datagram) {

@@ -93,7 +93,7 @@ proto::NodeDirective NodeCluster::make_directive(std::size_t node_index) {
   for (const FakeLinkFrontend& frontend : frontends)
     *directive.add_frontends() = frontend.get_record();
   directive.mutable_record()->set_state(proto::OWNER_STATE_ACTIVE);
-  proto::WitnessSet& witness_set = *directive.mutable_record()->mutable_witness_set();
+  proto::WitnessSet& witness_set = *directive.mutable_record()->mutable_proposed_witness_set();
   witness_set.set_generation(1);
   for (const MemoryNode& node : nodes) {
     if (&node == &nodes[node_index]) continue;
@@ -138,7 +138,7 @@ void NodeCluster::seal_owner(const OwnerId& owner) {
   wait_until([&] { return responses.size() == seal_quorum; });
   const OwnerId sealed_owner = to_owner_id(message.seal_request().owner());
   sealed_sets_[sealed_owner] =
-      make_directive(node_indexes_.at(sealed_owner)).record().witness_set();
+      make_directive(node_indexes_.at(sealed_owner)).record().proposed_witness_set();
 }
 
 void NodeCluster::drop_datagrams(DatagramFilter filter) {

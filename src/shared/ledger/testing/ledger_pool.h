@@ -32,11 +32,33 @@ struct LedgerPool {
     return sets.emplace_back(set);
   }
 
+  // Returns a plan that is newer than every earlier one.
+  [[nodiscard]] proto::WitnessPlan make_plan(const proto::WitnessSet& target) {
+    proto::WitnessPlan plan;
+    plan.set_version(++plan_count);
+    *plan.mutable_target() = target;
+    return plan;
+  }
+
   // Claims test_tenure from the given witnesses, as a store that names every set ever made would.
   std::optional<SealedTenure> claim_tenure(const Indices& indices, TenureId claimant = 2) {
     ClaimTally tally(sets);
     for (const std::size_t index : indices)
       witnesses[index]->claim_test_tenure(worker, tally, claimant);
+    return tally.find_result();
+  }
+  // Claims test_tenure as a worker does that knows only first_set, and reaches the witnesses that
+  // are not paused.
+  std::optional<SealedTenure> search_and_claim_tenure(const proto::WitnessSet& first_set) {
+    ClaimTally tally({first_set});
+    for (std::size_t step = 0; step < 2 * sets.size(); ++step) {
+      const std::vector<NodeAddress> addresses = tally.list_missing_witnesses();
+      for (const auto& witness : witnesses) {
+        if (!witness->is_paused() && std::ranges::count(addresses, witness->get_address()) != 0) {
+          witness->claim_test_tenure(worker, tally);
+        }
+      }
+    }
     return tally.find_result();
   }
   // Aborts unless the claim has a result.
@@ -58,6 +80,7 @@ struct LedgerPool {
   LedgerProcess owner{loop, network, witness_count};
   std::vector<std::unique_ptr<LedgerProcess>> witnesses;
   std::vector<proto::WitnessSet> sets;
+  std::uint64_t plan_count = 0;
 };
 
 }  // namespace ipsecgw

@@ -32,6 +32,7 @@ void LedgerProcess::claim_test_tenure(const WorkerId& source, ClaimTally& tally,
   *claim.mutable_source() = to_proto(source);
   claim.set_tenure(test_tenure);
   claim.set_claimant(claimant);
+  claim.set_needs_sets(tally.needs_sets());
   for (const proto::ClaimResponse& part : witness_.handle_claim(claim)) {
     tally.add_response(address_.incarnation, part);
   }
@@ -46,6 +47,7 @@ void LedgerProcess::handle_datagrams(std::span<const ReceivedDatagram> datagrams
   if (is_paused_) return;
   for (const ReceivedDatagram& datagram : datagrams) {
     const auto result = channel_.open_datagram(datagram).and_then([&](const NodeMessage& message) {
+      if (message.kind == NodeMessageKind::ledger_authority) return witness_.handle_notice(message);
       return message.kind == NodeMessageKind::ledger_update
                  ? witness_.handle_update(message, loop_.get_time())
                  : replicator_->handle_acknowledgement(message, loop_.get_time());
@@ -59,6 +61,7 @@ void LedgerProcess::handle_datagrams(std::span<const ReceivedDatagram> datagrams
 void LedgerProcess::run_due_work() {
   if (is_paused_) return;
   witness_.detect_silent_owners(loop_.get_time());
+  witness_.send_acknowledgements(channel_);
   schedule_work(witness_.get_deadline());
   if (replicator_) {
     replicator_->send_updates(loop_.get_time());

@@ -1,3 +1,0 @@
-#pragma once
-
-#include "shared/ledger/transfer_relay.h"
