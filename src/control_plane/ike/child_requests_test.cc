@@ -760,6 +760,23 @@ TEST_F(ChildRequestsTest, PeerNeverGetsAChildThatWasDeletedWhileItsResponseWasLo
   expect_reachable({"10.1.0.1", "10.1.2.1"});
 }
 
+TEST_F(ChildRequestsTest, PeerKeepsNoChildWhoseSuccessorWasDeletedWhileItsResponseWasLost) {
+  connect_peer();
+  disable_failovers();
+  const Spi old_spi = peer.session.get_children().at(0).inbound_spi();
+  peer.start_child_rekey();
+  deliver_from(peer);
+  gateway.output_queue.clear();
+  is_partitioned = true;
+  run_for(10s);
+  is_partitioned = false;
+
+  change_prefixes({"10.1.2.0/24"});
+  run_for(30s);
+
+  for (const auto& child : peer.session.get_children()) EXPECT_NE(child.inbound_spi(), old_spi);
+}
+
 TEST_F(ChildRequestsTest, DeleteOfAnExcludedChildDoesNotOvertakeTheResponseThatCreatedIt) {
   connect_peer();
   disable_failovers();

@@ -28,8 +28,14 @@ bool is_deletion_pending(const IkeSa& sa, const ChildSa& child) {
 }
 
 // A peer that lacks the last response ignores the DELETE of the child that it created. It must not
-// get that child afterwards, so a refusal answers its retransmissions.
+// get that child afterwards, so a refusal answers its retransmissions. It would then keep the
+// child that it has rekeyed, so that one is deleted too.
 void withdraw_last_response(Transition& transition, IkeSa& sa) {
+  for (ChildSa& child : transition.state.children) {
+    if (child.lifecycle.phase == SaPhase::replaced &&
+        child.successor_id == sa.last_response_child_id)
+      child.lifecycle.phase = SaPhase::deleting;
+  }
   sa.last_response_child_id = 0;
   // The peer processes no request before it has the IKE_AUTH response.
   if (parse_header(sa.last_response).value().exchange_type != ExchangeType::create_child_sa) return;
@@ -40,11 +46,14 @@ void withdraw_last_response(Transition& transition, IkeSa& sa) {
 }  // namespace
 
 void start_child_deletion(Transition& transition, IkeSa& sa) {
+  const ChildSa* last_child = transition.state.find_child(sa.last_response_child_id);
+  if (last_child != nullptr && last_child->lifecycle.phase == SaPhase::deleting) {
+    withdraw_last_response(transition, sa);
+  }
   DeleteChildrenTask task;
   Payloads request;
   for (const ChildSa& child : transition.state.children) {
     if (child.chain_id != sa.chain_id || child.lifecycle.phase != SaPhase::deleting) continue;
-    if (child.id == sa.last_response_child_id) withdraw_last_response(transition, sa);
     task.child_ids.push_back(child.id);
     request.deleted_spis.push_back(child.inbound_spi);
   }
