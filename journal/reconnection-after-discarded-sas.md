@@ -35,3 +35,4 @@ Unoptimized build on a loaded machine, with `store restore --replace` on a local
 ## A repair that keeps the SAs
 
 A majority of old disks can list SAs that devices have deleted. The repair writes one record, and each shard sends a liveness check on every IKE SA that was stored before it.
+That record is gone since [sessions are committed on nodes](session-record.md): any stored session may be outdated, and its owner corrects it.

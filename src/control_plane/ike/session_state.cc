@@ -44,14 +44,16 @@ Spi IkeSa::get_pending_inbound_spi() const {
 }
 
 bool HandshakeHistory::may_contain(const Entry& entry) const {
-  return entry.store_revision < min_store_revision || std::ranges::binary_search(entries, entry);
+  return entry.store_revision < min_store_revision || std::ranges::count(entries, entry) != 0;
 }
 
 void HandshakeHistory::add_entry(const Entry& entry) {
   constexpr std::size_t max_entry_count = 16;
-  entries.insert(std::ranges::upper_bound(entries, entry), entry);
+  entries.insert(
+      std::ranges::upper_bound(entries, entry.store_revision, {}, &Entry::store_revision), entry);
   if (entries.size() > max_entry_count) {
-    min_store_revision = entries.front().store_revision + 1;
+    min_store_revision =
+        std::min(entries.front().store_revision + 1, entries.back().store_revision);
     entries.erase(entries.begin());
   }
 }

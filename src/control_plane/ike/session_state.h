@@ -230,7 +230,9 @@ struct IkeSa {
   }
 };
 
-// Recognizes every handshake that was ever accepted, in bounded space and without a clock.
+// Recognizes every handshake that was ever accepted, in bounded space and without a clock. While
+// the store's revision stands still, it recognizes the last 16, so that further ones can be
+// accepted.
 struct HandshakeHistory {
   struct Entry {
     Revision store_revision = 0;
@@ -240,7 +242,7 @@ struct HandshakeHistory {
   };
 
   std::vector<Entry> entries;
-  Revision min_store_revision = 0;  // Above that of every entry that was evicted.
+  Revision min_store_revision = 0;  // Above that of every evicted entry, unless it is the newest.
 
   [[nodiscard]] bool may_contain(const Entry& entry) const;
   void add_entry(const Entry& entry);

@@ -5,7 +5,7 @@
 
 namespace ipsecgw {
 
-// When to check a peer that its node reports as silent. A check costs two store writes, so checks
+// When to check a peer that its node reports as silent. A check costs two commits, so checks
 // are paced, and a peer that sends requests of its own is not checked.
 class LivenessSchedule {
  public:

@@ -121,8 +121,10 @@ void SessionCommitter::find_missing_record(const TunnelContext& context) {
   if (!holders.empty() || context.current_time < search_->start_time + missing_record_timeout) {
     return;
   }
-  log_warning("the session record of tunnel {tunnel_index} is lost, so an older one replaces it",
-              context.index);
+  if (!std::exchange(has_lost_record_, true)) {
+    log_warning("the session record of tunnel {tunnel_index} is lost, so an older one replaces it",
+                context.index);
+  }
   std::ignore = send_acquire(context, {.includes_sa_set = true, .lost_record_id = record_id});
 }
 

@@ -47,6 +47,10 @@ class SessionCommitter {
   [[nodiscard]] bool is_mirror_outdated(const TunnelRecords& records) const;
   // Whether the owner has been recovered from an older record. The next commit replaces that.
   [[nodiscard]] bool is_owner_outdated(const TunnelRecords& records) const;
+  // Returns true once after an outdated record has replaced one that no process had.
+  [[nodiscard]] bool take_record_loss() {
+    return owner_.phase == proto::TUNNEL_PHASE_ACTIVE && std::exchange(has_lost_record_, false);
+  }
   // The owner accepts no record at or below this version.
   [[nodiscard]] std::uint64_t get_owner_version() const { return owner_.version; }
 
@@ -82,6 +86,7 @@ class SessionCommitter {
   void find_missing_record(const TunnelContext& context);
 
   Owner owner_;
+  bool has_lost_record_ = false;
   std::unique_ptr<Proposal> proposal_;
   std::unique_ptr<Search> search_;
 };

@@ -67,6 +67,15 @@ TEST_F(SessionCommitterTest, RekeysWithoutTheStoreAndStoresOnlyTheLastRecordAfte
   EXPECT_EQ(write_count, 1);
 }
 
+TEST_F(SessionCommitterTest, DeviceReconnectsRepeatedlyWithoutTheStore) {
+  cut_off_store(0);
+  for (int count = 0; count < 40; ++count) {  // More than the handshake history lists.
+    peer.session = {};
+    peer.start_handshake();
+    ASSERT_TRUE(loop.run_until([&] { return have_same_child(1, peer); }, 5min)) << count;
+  }
+}
+
 TEST_F(SessionCommitterTest, SuccessorReadsTheRecordFromTheOwner) {
   rekey_without_store();
   replace_controller();
@@ -86,7 +95,7 @@ TEST_F(SessionCommitterTest, TargetOfAMoveGetsTheRecordOfTheSource) {
   EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), 1);
 }
 
-TEST_F(SessionCommitterTest, StoredRecordReplacesOneThatNoProcessHas) {
+TEST_F(SessionCommitterTest, StoredRecordReplacesALostOneAndThePeerIsChecked) {
   rekey_without_store();
   fail_node(0);
   seal_node(0);
@@ -94,8 +103,14 @@ TEST_F(SessionCommitterTest, StoredRecordReplacesOneThatNoProcessHas) {
   loop.run_for(SessionCommitter::missing_record_timeout - 50ms);
   ASSERT_NE(nodes[1].tunnels[1].missing_record_id, 0);
 
+  peer.is_paused = true;
   ASSERT_TRUE(wait_until_active_on(1, 1));
-  EXPECT_EQ(get_node_record_id(1), first_record_id);
+  loop.run_for(1s);
+
+  EXPECT_EQ(nodes[1].tunnels[1].command.sa_set().parent_record_id(), first_record_id);
+  const ike::Header header = ike::parse_header(peer.received_datagrams.back().payload).value();
+  EXPECT_EQ(header.exchange_type, ike::ExchangeType::informational);
+  EXPECT_FALSE(header.is_response);
 }
 
 TEST_F(SessionCommitterTest, OwnerGetsAProposalOnlyAfterTheStandbyOrItsTimeout) {

@@ -258,9 +258,6 @@ class ShardHost::Implementation {
         state_.placements.add_listener(schedule_key),
         state_.sessions.add_listener(schedule_key),
         state_.reconnections.add_listener(schedule_key),
-        state_.last_repair.add_listener([this](const auto&...) {
-          for (const auto& [index, entry] : state_.sessions.get_entries()) schedule_fan_out(index);
-        }),
         state_.tunnels.add_listener(std::bind_front(&Implementation::handle_tunnel_change, this)),
         state_.networks.add_listener(std::bind_front(&Implementation::handle_network_change, this)),
         state_.tenants.add_listener([this](const std::string& tenant, const auto*... /*entries*/) {

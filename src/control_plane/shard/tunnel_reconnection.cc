@@ -29,10 +29,4 @@ TimePoint TunnelReconnection::reconcile_records(const TunnelContext& context) {
   return no_deadline;
 }
 
-bool is_session_older_than_repair(const TunnelRecords& records) {
-  const auto* repair = records.state.last_repair.find_entry("");
-  return repair != nullptr && !records.session.local_ike_spis().empty() &&
-         records.state.sessions.get_condition(records.index).mod_revision < repair->mod_revision;
-}
-
 }  // namespace ipsecgw

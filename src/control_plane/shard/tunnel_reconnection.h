@@ -20,7 +20,4 @@ class TunnelReconnection {
   RecordWriter writer_;
 };
 
-// Whether the stored IKE SAs are from before a repair, which may have lost their deletion.
-[[nodiscard]] bool is_session_older_than_repair(const TunnelRecords& records);
-
 }  // namespace ipsecgw

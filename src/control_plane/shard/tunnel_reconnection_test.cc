@@ -88,20 +88,5 @@ TEST_F(TunnelReconnectionTest, EndsWithTheTunnel) {
   EXPECT_THAT(state.reconnections.get_entries(), testing::IsEmpty());
 }
 
-TEST_F(TunnelReconnectionTest, EachRepairCausesOneLivenessCheck) {
-  const TestPeer& peer = connect_tunnel(1);
-  loop.run_for(5s);
-  for (const bool replaces_controller : {false, false, true}) {
-    sent_paths.clear();
-
-    put_record(state.last_repair, std::string(), proto::RepairRecord());
-    if (replaces_controller) replace_controller();
-    loop.run_for(1min);
-
-    EXPECT_THAT(sent_paths, testing::SizeIs(1));
-  }
-  EXPECT_TRUE(have_same_child(1, peer));
-}
-
 }  // namespace
 }  // namespace ipsecgw

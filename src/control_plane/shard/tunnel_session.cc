@@ -7,7 +7,6 @@
 #include "control_plane/shard/remote_access/remote_session.h"
 #include "control_plane/shard/session_record.h"
 #include "control_plane/shard/tunnel_policy.h"
-#include "control_plane/shard/tunnel_reconnection.h"
 #include "control_plane/store/traffic_records.h"
 #include "control_plane/store/tunnel_liveness.h"
 #include "shared/common/proto_conversion.h"
@@ -157,10 +156,8 @@ TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is
   queue_distrusted_sa_removal(context);
   queue_policy_change(context);
   queue_group_change(context);
-  const bool predates_repair = is_session_older_than_repair(context);
-  if (!std::exchange(predates_repair_, predates_repair) && predates_repair) {
-    liveness_.record_silence(context.current_time, /*dpd_delay=*/0s);
-  }
+  // The device may have deleted the SAs of an outdated record.
+  if (committer_.take_record_loss()) liveness_.record_silence(context.current_time, 0s);
   if (liveness_.start_check(context.current_time, context.services.liveness_pacer)) {
     queue_step(context, {&ike::Session::check_liveness});
   }

@@ -116,7 +116,6 @@ class TunnelSession {
   unsigned refusal_count_ = 0;  // Of the gateway's IKE_AUTH requests, by the peer.
   LivenessSchedule liveness_;
   std::unique_ptr<ClientProbe> probe_;  // Null unless one is running.
-  bool predates_repair_ = false;        // When the records were last reconciled.
 
   std::string frontend_group_;
   std::string sa_group_;  // Of the SAs of session_. It lags until their deletion has run.

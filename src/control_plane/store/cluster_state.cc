@@ -184,7 +184,6 @@ ClusterState::ClusterState()
              &placements,
              &sessions,
              &reconnections,
-             &last_repair,
              &handshake_claims,
              &tunnel_events,
              &endpoints,

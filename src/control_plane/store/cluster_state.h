@@ -38,8 +38,8 @@ struct QualifiedName {
 // generation starts without them. "clients" holds the keys of the store client itself.
 inline constexpr auto generation_table_names = std::to_array<std::string_view>(
     {"clients", "deleted_owners", "endpoint_events", "free_capacity", "frontends",
-     "handshake_claims", "last_repair", "leases", "nodes", "password_throttles", "placements",
-     "pool_load", "request_batch", "sessions", "transfer_groups", "tunnel_events"});
+     "handshake_claims", "leases", "nodes", "password_throttles", "placements", "pool_load",
+     "request_batch", "sessions", "transfer_groups", "tunnel_events"});
 
 // Code reads this copy, and changes it by committing a transaction whose conditions name the
 // records that the decision depends on. The copy may lag, and then the transaction conflicts.
@@ -100,7 +100,6 @@ class ClusterState {
   Table<TunnelIndex, proto::PlacementRecord> placements{"placements"};
   Table<TunnelIndex, proto::SessionRecord> sessions{"sessions"};
   Table<TunnelIndex, proto::ReconnectionRecord> reconnections{"reconnections"};
-  Table<std::string, proto::RepairRecord> last_repair{"last_repair"};  // An empty key.
   Table<std::uint32_t, proto::HandshakeClaimsRecord> handshake_claims{"handshake_claims"};
   Table<TunnelIndex, proto::TunnelEventsRecord> tunnel_events{"tunnel_events"};
   Table<Vni, proto::RemoteEndpointRecord> endpoints;

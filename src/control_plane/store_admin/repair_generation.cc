@@ -19,8 +19,6 @@ Expected<std::uint32_t> raise_store_generation(StoreClient& client, const Endpoi
   // etcd charges only top-level puts to its quota, and a repair must work on a full store.
   proto::etcd::TxnRequest& writes = *request.add_success()->mutable_txn();
   add_put_operation(writes, store_generation_key, encode_store_generation(generation));
-  const std::string repair_key = get_table_prefix("last_repair");
-  add_put_operation(writes, repair_key, encode_record(repair_key, proto::RepairRecord()));
   ASSIGN_OR_RETURN(const auto response, client.call_method(endpoint, etcd_methods::txn, request));
   if (response.succeeded()) return min_number;
   return make_error(ErrorCode::aborted, "another repair has changed the store's generation");

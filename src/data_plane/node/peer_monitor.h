@@ -9,7 +9,7 @@ namespace ipsecgw {
 
 // How often each tunnel is examined for a condition that its shard must act on.
 inline constexpr Duration status_scan_interval = 1s;
-// A liveness check costs store writes, and a one-way tunnel causes one per this interval.
+// A liveness check costs two commits, and a one-way tunnel causes one per this interval.
 inline constexpr Duration peer_silence_timeout = 30s;
 // The same for a tunnel whose routes another tunnel can take.
 inline constexpr Duration redundant_peer_silence_timeout = 2s;
