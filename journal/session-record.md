@@ -1,45 +1,60 @@
 # A session record on the tunnel's nodes
 
-This design is modelled and not yet built.
-
 ## Problem
 
-Every rekey and handshake is a write to etcd before its response leaves. Without a store quorum nothing is rekeyed, so each tunnel ends within its child lifetime.
+Every rekey and handshake was a write to etcd before its response left. Without a store quorum nothing was rekeyed, so each tunnel ended within its child lifetime.
 
 ## Design
 
-A tunnel's IKE state and SA set are one encrypted **record** with a random ID. Its owner is the one point of serialization.
+A tunnel's IKE state and SA set are one encrypted **record** with a random ID and a version. Its owner is the one point of serialization.
 
-1. A controller sends a new record with the ID of the one that it read. The owner accepts it if that ID is current and no other commit is unfinished.
-2. The owner copies it to the standby, which keeps the two newest copies. It then puts the ID into the tunnel's ledger entry, with the counters of any new child SA.
-3. Once a quorum of witnesses has that entry, the owner uses the new keys and answers. Only then may the response leave, and reads return the record.
-4. A successor uses the copy whose ID the sealed ledger names. It may come from the standby, a controller's memory or the store.
-5. In a planned move, the source hands over its newest record, even if that commit is unfinished.
-6. An owner names a new standby between commits. Without a standby it commits without a copy.
-7. If no ledger entry or no matching copy exists, the tunnel is **recovered** from the store. The recovered record gets a new ID, and loses the gateway's pending exchanges and its child SAs.
+1. A controller sends a new record with the ID of its parent. The owner accepts it if that ID is current and no other commit is unfinished.
+2. Before that, the controller copies it to the standby. A standby keeps its newest committed record and the proposals with a higher version.
+3. The owner puts the version and the ID into a ledger entry. Once a quorum of witnesses has that, it installs the SAs, registers their counters and answers. Only then may the response leave.
+4. A successor uses the record whose ID the sealed ledger names. It may come from the standby, a controller's memory, an earlier owner or the store.
+5. In a planned move, the source names its newest record, even if that commit is unfinished.
+6. Without a standby, or after 0.5 s without its answer, a controller commits without a copy.
+7. If the ledger names no record, or no process has the named one, the tunnel is **recovered** from the newest that any process offers. [Lineages](named-successor.md) decide which of its child SAs may carry packets.
+
+Each controller's mirror shows the newest record that it has heard of, so routing by IKE SPI, steering and the API need no store. A controller runs steps on that record without asking the owner first.
+A wrong guess fails at the owner. The controller then reads the owner's record, and handles the same messages again, so the device need not retransmit.
+
+Nodes do not parse the record, so a new field, such as BGP state, changes only controllers.
 
 ## The model
 
-`models/session_record.pml` has three workers, four records, and controllers without state or lease: any of them may act on any record that was ever published.
-The store may hold any such record. The search is exhaustive, with 6.3 million states, and each of 14 mutants violates an assertion.
+`models/session_record.pml` has three workers, four records, and controllers without state or lease: any of them may act on any record that was ever reported.
+The store may hold any such record. The search is exhaustive, with 18.6 million states, and each of 12 mutants violates an assertion.
 
 | Option | Result |
 |---|---|
-| Compare version numbers | Unsafe. Two chains have the same numbers after a recovery, so a delayed request applies twice and starts one child SA at zero twice |
-| A recovered record keeps its ID | Unsafe, for the same reason |
-| A recovered record keeps a pending request of the gateway | Unsafe. A replayed response derives the same keys again |
-| The standby keeps one copy | It loses the committed record while the next commit is unfinished |
-| Several commits at once | Two copies are then too few |
-| A move hands over only the committed record | Unsafe. The unfinished commit can still complete at the source |
-| A successor registers with its own witnesses before it answers | Not needed. The entry is taken once, so whatever the successor took is final, also a value that only a minority had |
+| Compare versions | Unsafe. Two lineages have the same versions after a recovery, so a delayed request of one applies to the other |
+| Several commits at once | Unsafe. Two siblings have one version, so the witnesses keep the first name while the owner reports the second |
+| The standby keeps one proposal | A second controller's proposal displaces the one that is committed |
+| A move names only the committed record | Unsafe. The unfinished commit can still complete at the source |
 | A lease for controllers | Not needed. Shards only divide the work |
 
-The first guess was a version number, which the ledger can merge as a maximum. A witness still needs that number to order one owner's entries, but nothing may compare it across owners.
+A first model with five records passed 45 million states without ending. So did this one, until only the first owner named a standby and only one recovery happened.
 
-A first model with five records and no symmetry reduction passed 45 million states without ending. With four records, the mutant that keeps a pending request went undetected, until the first record could have one too.
+## What building it changed
+
+| First design | Why it failed | Now |
+|---|---|---|
+| The owner sends the copy, and the standby keeps two | Datagrams between nodes are authenticated but not encrypted, and a record can have hundreds of kilobytes | The controller sends it over TLS, which costs a round trip. Two controllers can now both send one, so the standby prunes by version |
+| The name and the new counters share a round | A round can span datagrams. A sealed ledger could have the counters of an SA that its record lacks, and the successor would count that SA as deleted | Two rounds if the record adds an SA, and otherwise one |
+| A recovered record gets a new ID and loses the gateway's pending request | The device may have answered that request. It would repeat its response to a new request with the same message ID, and the two ends would derive different keys | The record stays as it is. The request's origin names the lost lineage, so its child SA carries nothing |
+| A lost record ends the lineage | The usual cause is a commit that no controller saw finish, and the device then has exactly the older record | The counters stay, and a liveness check follows |
+| An SA's serial number is the store's revision | That stands still in an outage, so the second rekey was at the deletion watermark | It is also above the record's version |
+| The handshake history evicts by revision | For the same reason, a tunnel refused its 18th handshake of an outage | It remembers the last 16 of the present revision |
+
+Three mechanisms became unnecessary: the record by which a repair of the store caused liveness checks, the controller's answer to a node's report of a new address, and the rule that a new SA goes to no earlier owner.
+A damaged stored record no longer costs a handshake, because the owner's has a higher version.
+
+The first child SA of a handshake that a fault interrupts is still rekeyed. Its keys depend only on IKE_SA_INIT, and a recovered record does not show whether another lineage has started them.
 
 ## Not modelled
 
 - The witness quorum is one register for each owner. The ledger's own model checks that.
+- A recovery that keeps its lineage, and a controller that replaces a recovered record by its own newer one. `successor.pml` shows that no SA set can repeat a counter.
 - A recovery can start while the old owner still runs, and the device then hears from two chains. That repeats no counter, but the device may have to reconnect.
-- Responses to liveness checks change no key. The model does not say whether they need a commit.
+- A response to a liveness check changes no key and needs no commit. A deleted tunnel has no owner, so its last exchanges are committed only in the controllers' mirrors.

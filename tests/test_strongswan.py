@@ -13,6 +13,7 @@ from harness.cluster import make_tunnel_options
 from harness.host_traffic import HostTraffic
 from harness.namespace_site import NamespaceSite
 from harness.process import wait_until
+from harness.store import kill_processes
 from harness.strongswan import run_strongswan
 from harness.timing import Timing
 from harness.traffic_history import Exchange
@@ -154,6 +155,25 @@ def test_one_child_sa_lasts_through_moves_and_node_failures(site: NamespaceSite,
     tunnel.check_promises(timing)
     assert tunnel.count_rekeys(is_from_gateway=True) == 0
     assert tunnel.count_rekeys(is_from_gateway=False) == 0
+
+
+def test_rekeys_without_a_store_quorum(site: NamespaceSite, timing: Timing) -> None:
+    tunnel = LoadedTunnel(site, DISABLED_DEVICE_TIMERS, child_lifetime=CHILD_LIFETIME_SECONDS,
+                          ike_lifetime=2 * CHILD_LIFETIME_SECONDS)
+
+    kill_processes(site.cluster, "store-1", "store-2")
+    for sa_kind in ("ike", "child"):
+        with tunnel.rekey_from_device(sa_kind):
+            pass
+    wait_until(lambda: len(site.read_history().list_completed_rekeys()) == 4,
+               "the gateway has rekeyed both kinds of SA too")
+    tunnel.traffic.wait_for_progress()
+    assert tunnel.traffic.get_lost_ping_ratio() < 0.001
+
+    site.cluster.run_json("cluster up")
+    wait_until(lambda: site.cluster.try_command(f"tunnel show {TUNNEL}"), "the API answers")
+    tunnel.move_to_other_node()
+    tunnel.check_promises(timing)
 
 
 def test_gateway_rekeys_ike_sa_of_tunnel_with_unusual_psk(site: NamespaceSite,
