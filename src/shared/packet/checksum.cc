@@ -3,14 +3,6 @@
 #include <cstring>
 
 namespace ipsecgw {
-namespace {
-
-std::uint16_t fold_carries(std::uint64_t sum) {
-  while (sum > 0xffff) sum = (sum & 0xffffU) + (sum >> 16U);
-  return static_cast<std::uint16_t>(sum);
-}
-
-}  // namespace
 
 std::uint16_t sum_words(ByteSpan bytes, std::uint64_t initial_sum) {
   // The sum commutes with byte swapping, so a vectorizable loop adds native words.

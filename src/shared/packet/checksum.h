@@ -1,9 +1,17 @@
 // The Internet checksum (RFC 1071). A checksum field holds the complement of a sum.
 #pragma once
 
+#include <bit>
+
 #include "shared/common/address.h"
 
 namespace ipsecgw {
+
+// Returns the ones' complement sum of the four 16-bit words of sum. It has no branch.
+[[nodiscard]] constexpr std::uint16_t fold_carries(std::uint64_t sum) {
+  const auto half = static_cast<std::uint32_t>((sum + std::rotl(sum, 32)) >> 32U);
+  return static_cast<std::uint16_t>((half + std::rotl(half, 16)) >> 16U);
+}
 
 // Returns the ones' complement sum of initial_sum and the big-endian 16-bit words of bytes.
 [[nodiscard]] std::uint16_t sum_words(ByteSpan bytes, std::uint64_t initial_sum = 0);

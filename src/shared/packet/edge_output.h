@@ -16,6 +16,11 @@ struct EdgeHeader {
   std::uint16_t path_mtu = 0;         // As reported by ICMP, or zero.
   bool is_vxlan = false;  // It is dropped above the MTU of its link, and never fragmented.
 
+  // Returns the size of the largest outer packet that leaves whole.
+  [[nodiscard]] std::uint32_t limit_mtu(std::uint32_t link_mtu, std::uint32_t route_mtu) const {
+    if (is_vxlan) return link_mtu;
+    return std::min({link_mtu, route_mtu, path_mtu != 0 ? path_mtu : link_mtu});
+  }
   bool operator==(const EdgeHeader&) const = default;
 };
 

@@ -40,9 +40,8 @@ Expected<IpPacketInfo, DropReason> parse_routed_packet(const VxlanHeaders& heade
 void write_vxlan_headers(MutableByteSpan datagram, const VxlanHeaders& headers) {
   write_big_endian(datagram.data(), valid_vni_flag);
   write_big_endian(&datagram[vni_offset], headers.vni << 8U);
-  std::ranges::copy(headers.destination_mac.bytes, &datagram[destination_mac_offset]);
-  std::ranges::copy(headers.source_mac.bytes, &datagram[source_mac_offset]);
-  write_big_endian(&datagram[ether_type_offset], static_cast<std::uint16_t>(headers.ether_type));
+  write_ethernet_header(&datagram[destination_mac_offset], headers.destination_mac,
+                        headers.source_mac, headers.ether_type);
 }
 
 }  // namespace ipsecgw

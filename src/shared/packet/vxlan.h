@@ -27,6 +27,14 @@ enum class EtherType : std::uint16_t { ipv4 = 0x0800, arp = 0x0806, ipv6 = 0x86d
   return address;
 }
 
+// Writes 14 bytes.
+inline void write_ethernet_header(std::uint8_t* header, const MacAddress& destination,
+                                  const MacAddress& source, EtherType ether_type) {
+  std::memcpy(header, &destination, sizeof(MacAddress));
+  std::memcpy(header + sizeof(MacAddress), &source, sizeof(MacAddress));
+  write_big_endian(header + 2 * sizeof(MacAddress), static_cast<std::uint16_t>(ether_type));
+}
+
 // True for broadcast and multicast.
 [[nodiscard]] inline bool is_group_address(const MacAddress& address) {
   return (address.bytes[0] & 1U) != 0;

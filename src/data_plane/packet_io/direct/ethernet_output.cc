@@ -19,14 +19,32 @@ Expected<std::unique_ptr<EthernetOutput>> EthernetOutput::open(bool allows_xdp,
 
 // In units of what AF_XDP saves on a single datagram. GSO is as cheap for a run of two, and gains
 // about one unit with each further datagram.
-void EthernetOutput::start_flush(TimePoint current_time) {
+void EthernetOutput::select_mechanisms(std::size_t frame_count, TimePoint current_time) {
   if (!allows_xdp_) return;
+  xdp_advantage_ += static_cast<std::ptrdiff_t>(frame_count);
   for (const DatagramRun& run : writer_.get_runs()) {
     xdp_advantage_ += 2 - static_cast<std::ptrdiff_t>(run.datagram_count);
   }
   xdp_advantage_ = std::clamp(xdp_advantage_, -max_advantage, max_advantage);
   for (auto& [interface_index, sender] : senders_) {
     sender.select_mechanism(/*prefers_xdp=*/xdp_advantage_ > 0, current_time);
+  }
+}
+
+void EthernetOutput::queue_frames(std::span<const Frame> frames) {
+  select_mechanisms(frames.size(), Clock::now());
+  route_queued_runs();
+  while (!frames.empty()) {
+    const std::uint32_t index = frames.front().interface_index;
+    const auto end = std::ranges::find_if(
+        frames, [index](const Frame& frame) { return frame.interface_index != index; });
+    const std::span run(frames.begin(), end);
+    if (InterfaceSender* sender = find_sender(static_cast<int>(index))) {
+      sender->queue_frames(run);
+    } else {
+      drops_.count_drop(DropReason::send_failed, run.size());
+    }
+    frames = frames.subspan(run.size());
   }
 }
 

@@ -13,6 +13,7 @@
 #include "data_plane/packet_io/udp_socket.h"
 #include "shared/packet/checksum.h"
 #include "shared/packet/copy_bytes.h"
+#include "shared/packet/frame_template.h"
 #include "shared/packet/ip_packet.h"
 #include "shared/packet/testing/test_packets.h"
 
@@ -283,6 +284,35 @@ TEST_P(EthernetOutputTest, FragmentsToTheLowestOfThePathAndRouteMtu) {
     const auto has_size = Field(&IpPacketInfo::total_size, Le(path_mtu == 1300 ? 1300 : 1400));
     EXPECT_THAT(packets, Each(Field(&CapturedPacket::info, has_size)));
   }
+}
+
+TEST_P(EthernetOutputTest, KeepsTheOrderOfFramesAndDatagramsAndOutdatesRoutes) {
+  const auto find_route = [&] {
+    return output_->find_route(header_.source.address, header_.destination.address);
+  };
+  ASSERT_TRUE(wait_for_link(header_, 1));
+  ASSERT_TRUE(flush_until([&] { return find_route().has_value(); }));
+  const FrameRoute route = *find_route();
+  const FrameTemplate frame_template(header_, route);
+  std::vector<Bytes> expected;
+  std::deque<Bytes> buffers;
+  for (int count = 0; count < 3; ++count) {
+    for (const Bytes& payload : reserve_payloads(header_, {100, 100})) expected.push_back(payload);
+    const MutableByteSpan payload = MutableByteSpan(buffers.emplace_back(200)).last(100);
+    copy_bytes(expected.emplace_back(make_payload(100, ++payload_count_)), payload);
+    Frame frame;
+    frame_template.write_frame(payload, {}, frame);
+    output_->queue_frames({&frame, 1});
+  }
+  EXPECT_TRUE(receive_payloads(*udp_socket_, expected.size()) == expected);
+
+  const std::uint32_t version = output_->get_route_version();
+  run_on_node("ip route replace default via " + get_address(2, 2).to_string());
+  EXPECT_TRUE(flush_until([&] {
+    const std::optional<FrameRoute> new_route = find_route();
+    return new_route && new_route->interface_index != route.interface_index;
+  }));
+  EXPECT_NE(output_->get_route_version(), version);
 }
 
 TEST_P(EthernetOutputTest, FollowsChangesOfTheRouteTheNeighborAndTheInterface) {

@@ -105,9 +105,8 @@ ByteSpan prepend_link_headers(MutableByteSpan packet, const DatagramRun& run,
                               const EthernetLink& link) {
   const AddressFamily family = run.header.source.address.get_family();
   const MutableByteSpan frame = prepend_bytes(packet, ethernet_header_size);
-  std::memcpy(&frame[0], &link.destination_mac, sizeof(MacAddress));
-  std::memcpy(&frame[6], &link.source_mac, sizeof(MacAddress));
-  write_big_endian(&frame[12], static_cast<std::uint16_t>(get_ether_type(family)));
+  write_ethernet_header(frame.data(), link.destination_mac, link.source_mac,
+                        get_ether_type(family));
   OffloadHeader offload;
   if (run.datagram_count > 1) {
     const std::size_t udp_offset = ethernet_header_size + get_ip_header_size(family);

@@ -49,6 +49,15 @@ void InterfaceSender::flush_transmitter() {
   replace_transmitter();
 }
 
+void InterfaceSender::queue_frames(std::span<const Frame> frames) {
+  static_assert(sizeof(OffloadHeader) == unowned_frame_headroom_size);
+  for (const Frame& frame : frames) {
+    std::uint8_t* start = frame.data - sizeof(OffloadHeader);
+    std::fill_n(start, sizeof(OffloadHeader), 0);
+    frames_.emplace_back().bytes = {start, sizeof(OffloadHeader) + frame.size};
+  }
+}
+
 bool InterfaceSender::flush_frames() {
   flush_transmitter();
   while (first_index_ < frames_.size()) {

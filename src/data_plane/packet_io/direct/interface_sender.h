@@ -7,6 +7,7 @@
 #include "data_plane/packet_io/direct/packet_socket.h"
 #include "data_plane/packet_io/direct/xdp_transmitter.h"
 #include "shared/common/time.h"
+#include "shared/packet/frame_port.h"
 
 namespace ipsecgw {
 
@@ -26,6 +27,8 @@ class InterfaceSender {
 
   // frame.bytes must be valid until flush_frames() returns.
   void queue_frame(const OutgoingFrame& frame) { frames_.push_back(frame); }
+  // The same for frames without a buffer. Their headroom takes an OffloadHeader.
+  void queue_frames(std::span<const Frame> frames);
   // Sends the queued frames in order, and never blocks. Returns false if the interface is busy. It
   // then keeps a copy of the remaining frames, up to max_backlog_size, for the next call.
   bool flush_frames();

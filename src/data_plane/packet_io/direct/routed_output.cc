@@ -97,11 +97,10 @@ const CachedNeighbor* RoutedOutput::route_run(const DatagramRun& run) {
   if (!route.next_hop->link) return route.next_hop;
 
   EthernetLink link = *route.next_hop->link;
-  if (!header.is_vxlan) {
-    link.mtu = std::min<std::uint32_t>(link.mtu, route.mtu);
-    if (header.path_mtu != 0) link.mtu = std::min<std::uint32_t>(link.mtu, header.path_mtu);
-  } else if (run.segment_size >
-             get_udp_payload_capacity(header.source.address.get_family(), link.mtu)) [[unlikely]] {
+  link.mtu = header.limit_mtu(link.mtu, route.mtu);
+  if (header.is_vxlan &&
+      run.segment_size > get_udp_payload_capacity(header.source.address.get_family(), link.mtu))
+      [[unlikely]] {
     return drop_run(DropReason::above_link_mtu);
   }
   if (!queue_run(run, route.next_hop->key.first, link, route.packet_id)) {
