@@ -64,6 +64,17 @@ std::uint64_t SelectorMatcher::get_outbound_preference(const IpPacketInfo& packe
                           /*is_destination=*/true);
 }
 
+Ipv4Range SelectorMatcher::find_ipv4_range(const Selectors& selectors) {
+  for (const Selector& selector : selectors) {
+    const Ipv4Range range = selector.addresses.to_ipv4();
+    if (range.first <= range.last && selector.ip_protocol == 0 && selector.first_port == 0 &&
+        selector.last_port == max_port) {
+      return range;
+    }
+  }
+  return {};
+}
+
 bool SelectorMatcher::matches_packet(const Selectors& sources, const Selectors& destinations,
                                      const IpPacketInfo& packet) {
   const auto matches_source = [&](const Selector& selector) {

@@ -27,6 +27,13 @@ class SelectorMatcher {
   // Of several child SAs that match an outbound packet, the one with the highest value carries it.
   // For a fragment without ports, the selectors' ports do not count.
   [[nodiscard]] std::uint64_t get_outbound_preference(const IpPacketInfo& packet) const;
+  // Each returns addresses that match with every protocol and port, but not all such addresses.
+  [[nodiscard]] Ipv4Range find_local_ipv4_range() const {
+    return find_ipv4_range(local_selectors_);
+  }
+  [[nodiscard]] Ipv4Range find_remote_ipv4_range() const {
+    return find_ipv4_range(remote_selectors_);
+  }
 
  private:
   struct Selector {
@@ -42,6 +49,7 @@ class SelectorMatcher {
   };
   using Selectors = absl::InlinedVector<Selector, 1>;
 
+  static Ipv4Range find_ipv4_range(const Selectors& selectors);
   static bool matches_packet(const Selectors& sources, const Selectors& destinations,
                              const IpPacketInfo& packet);
 

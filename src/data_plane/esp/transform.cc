@@ -2,7 +2,6 @@
 
 #include <cstring>
 #include <memory>
-#include <numeric>
 
 namespace ipsecgw::esp {
 namespace {
@@ -11,11 +10,6 @@ static_assert(sizeof(Transform) == 1024);
 
 constexpr std::size_t salt_size = 4;
 constexpr std::size_t high_bits_size = sizeof(std::uint32_t);
-
-// IP protocol numbers.
-constexpr std::uint8_t next_header_ipv4 = 4;
-constexpr std::uint8_t next_header_ipv6 = 41;
-constexpr std::uint8_t next_header_none = 59;
 
 // Returns nullopt for an AEAD cipher.
 std::optional<crypto::HashAlgorithm> find_hmac_hash(proto::EspCipher cipher) {
@@ -44,39 +38,12 @@ void write_high_bits(std::uint8_t* output, SequenceNumber sequence_number) {
   write_big_endian(output, static_cast<std::uint32_t>(sequence_number >> 32));
 }
 
-// RFC 4106, section 4.
-AesGcmKey::Nonce make_nonce(std::uint32_t salt, std::uint64_t iv) {
-  AesGcmKey::Nonce nonce;
-  write_big_endian(nonce.data(), salt);
-  write_big_endian(nonce.data() + salt_size, iv);
-  return nonce;
-}
+}  // namespace
 
-// RFC 4106, section 5: the SPI, then the 32-bit or 64-bit sequence number.
-class AssociatedData {
- public:
-  AssociatedData(Spi spi, SequenceNumber sequence_number, bool uses_esn)
-      : size_(uses_esn ? 12 : 8) {
-    write_big_endian(bytes_.data(), spi);
-    write_big_endian(bytes_.data() + sizeof(spi),
-                     uses_esn ? sequence_number : sequence_number << 32);
-  }
-  [[nodiscard]] ByteSpan get_bytes() const { return {bytes_.data(), size_}; }
-
- private:
-  std::array<std::uint8_t, 12> bytes_;
-  std::size_t size_;
-};
-
-std::uint8_t get_next_header(ByteSpan inner_packet) {
-  if (inner_packet.empty()) return next_header_none;
-  return inner_packet[0] >> 4 == 6 ? next_header_ipv6 : next_header_ipv4;
-}
-
-// padded_payload is the plaintext before the pad length field.
-Expected<InnerPacket, DecryptError> extract_inner_packet(MutableByteSpan padded_payload,
-                                                         std::size_t padding_size,
-                                                         std::uint8_t next_header) {
+Expected<InnerPacket, DecryptError> extract_inner_packet(MutableByteSpan plaintext) {
+  const MutableByteSpan padded_payload = plaintext.first(plaintext.size() - trailer_size);
+  const std::size_t padding_size = plaintext[padded_payload.size()];
+  const std::uint8_t next_header = plaintext.back();
   // RFC 4303, section 2.6: the other plaintext fields of a dummy packet need not be well-formed.
   if (next_header == next_header_none) return make_unexpected(DecryptError::dummy_packet);
   if (padding_size > padded_payload.size()) return make_unexpected(DecryptError::invalid_padding);
@@ -92,8 +59,6 @@ Expected<InnerPacket, DecryptError> extract_inner_packet(MutableByteSpan padded_
   }
   return InnerPacket{payload.first(info->total_size), *info};
 }
-
-}  // namespace
 
 std::size_t get_keying_material_size(proto::EspCipher cipher) {
   IPSECGW_CHECK(cipher != proto::ESP_CIPHER_UNSPECIFIED && proto::EspCipher_IsValid(cipher),
@@ -184,33 +149,18 @@ MutableByteSpan Transform::encrypt_packet(SequenceNumber sequence_number, std::u
                 output.size(), packet_size);
   IPSECGW_CHECK(uses_esn_ || sequence_number <= get_max_sequence_number(uses_esn_),
                 "sequence_number={} wraps without ESN", sequence_number);
-  const MutableByteSpan plaintext =
-      output.subspan(payload_offset_, packet_size - payload_offset_ - icv_size_);
-  const MutableByteSpan trailer = plaintext.last(trailer_size);
-  const MutableByteSpan padding(plaintext.data() + inner_packet.size(), trailer.data());
-  const std::uint8_t next_header = get_next_header(inner_packet);
-
-  if (!inner_packet.empty() && inner_packet.data() != plaintext.data()) {
-    std::memmove(plaintext.data(), inner_packet.data(), inner_packet.size());
-  }
-  std::iota(padding.begin(), padding.end(), std::uint8_t{1});
-  trailer[0] = static_cast<std::uint8_t>(padding.size());
-  trailer[1] = next_header;
-  write_big_endian(output.data(), spi_);
-  write_big_endian(output.data() + sizeof(spi_), static_cast<std::uint32_t>(sequence_number));
   const MutableByteSpan packet = output.first(packet_size);
+  if (!inner_packet.empty() && inner_packet.data() != &packet[payload_offset_]) {
+    std::memmove(&packet[payload_offset_], inner_packet.data(), inner_packet.size());
+  }
   if (uses_cbc()) [[unlikely]] {
+    write_header_and_trailer(sequence_number, inner_packet.size(), packet);
     encrypt_cbc(sequence_number, iv, packet, batch);
     return packet;
   }
-  write_big_endian(output.data() + Header::size, iv);
-  const AesGcmKey::Nonce nonce = make_nonce(salt_, iv);
-  const AssociatedData data(spi_, sequence_number, uses_esn_);
-  if (mode_ == Mode::gcm) [[likely]] {
-    key_.gcm.encrypt_message(nonce, data.get_bytes(), plaintext, plaintext.data());
-  } else {
-    key_.chacha.encrypt_message(nonce, data.get_bytes(), plaintext, plaintext.data());
-  }
+  AeadJob job;
+  prepare_encryption(sequence_number, iv, inner_packet.size(), packet, job);
+  run_encryption(job);
   return packet;
 }
 
@@ -227,12 +177,6 @@ void Transform::encrypt_cbc(SequenceNumber sequence_number, std::uint64_t iv,
                             .icv = &packet[icv_offset]};
   if (batch == nullptr) return CbcHmacKey::run_jobs({&job, 1});
   batch->push_back(job);
-}
-
-bool Transform::has_valid_size(ByteSpan packet) const {
-  const std::size_t overhead = get_payload_offset() + icv_size_;
-  return packet.size() >= overhead + trailer_size &&
-         (!uses_cbc() || (packet.size() - overhead) % CbcHmacKey::block_size == 0);
 }
 
 bool Transform::queue_icv(SequenceNumber sequence_number, ByteSpan packet, ExpectedIcv& icv,
@@ -273,12 +217,10 @@ bool Transform::decrypt_cbc(SequenceNumber sequence_number, ByteSpan packet, std
 
 inline bool Transform::decrypt_aead(SequenceNumber sequence_number, ByteSpan packet,
                                     std::uint8_t* output) const {
-  const AesGcmKey::Nonce nonce =
-      make_nonce(salt_, read_big_endian<std::uint64_t>(packet.data() + Header::size));
-  const AssociatedData data(read_big_endian<Spi>(packet.data()), sequence_number, uses_esn_);
-  const ByteSpan message = packet.subspan(payload_offset_);
-  return mode_ == Mode::gcm ? key_.gcm.decrypt_message(nonce, data.get_bytes(), message, output)
-                            : key_.chacha.decrypt_message(nonce, data.get_bytes(), message, output);
+  AeadJob job;
+  prepare_decryption(sequence_number, packet, output, job);
+  run_decryption(job);
+  return job.is_authentic;
 }
 
 Expected<InnerPacket, DecryptError> Transform::decrypt_packet(SequenceNumber sequence_number,
@@ -298,9 +240,7 @@ Expected<InnerPacket, DecryptError> Transform::decrypt_packet(SequenceNumber seq
                    : decrypt_aead(sequence_number, packet, output.data()))) {
     return make_unexpected(DecryptError::authentication_failed);
   }
-  const std::size_t trailer_offset = plaintext_size - trailer_size;
-  return extract_inner_packet(output.first(trailer_offset), output[trailer_offset],
-                              output[trailer_offset + 1]);
+  return extract_inner_packet(output.first(plaintext_size));
 }
 
 Expected<InnerPacket, DecryptError> Transform::decrypt_in_place(SequenceNumber sequence_number,

@@ -53,7 +53,7 @@ void DemandMeter::scan_tunnels(TimePoint current_time) {
       sample_tunnel(tunnel.meters, elapsed_time);
     }
   };
-  if (!tunnels_.visit_next_tunnels(last_scanned_index_, visit_tunnel)) return;
+  if (!tunnels_.sample_next_tunnels(last_scanned_index_, visit_tunnel)) return;
   last_scan_time_ = current_time;
   demand_ = finish_scan(elapsed_time);
 }

@@ -7,7 +7,7 @@ namespace ipsecgw {
 
 // Sends as EthernetOutput does, but to a MAC address that the socket's loopback interface does not
 // have, so the kernel discards every frame.
-class DiscardingEdgeOutput final : public EdgeOutput {
+class DiscardingEdgeOutput final : public EdgeOutput, public FramePort {
  public:
   DiscardingEdgeOutput(PacketSocket socket, DropCounters& drops)
       : sender_(std::move(socket), drops) {}
@@ -22,17 +22,38 @@ class DiscardingEdgeOutput final : public EdgeOutput {
   }
 
   bool flush_datagrams() override {
-    constexpr EthernetLink link{.destination_mac = {{2, 0, 0, 0, 0, 1}}, .mtu = UINT16_MAX};
-    for (const DatagramRun& run : writer_.get_runs()) {
-      writer_.write_frames(run, link, /*uses_gso=*/false, packet_id_,
-                           [this](const OutgoingFrame& frame) { sender_.queue_frame(frame); });
-    }
+    queue_runs();
     const bool is_complete = sender_.flush_frames();
     writer_.clear_runs();
     return is_complete;
   }
 
+  FramePort* get_frame_port() override { return this; }
+
+  std::optional<FrameRoute> find_route(const IpAddress& /*source*/,
+                                       const IpAddress& /*destination*/) override {
+    return FrameRoute{
+        .destination_mac = link.destination_mac, .link_mtu = link.mtu, .packet_id = &packet_id_};
+  }
+  [[nodiscard]] std::uint32_t get_route_version() const override { return 0; }
+  void queue_frames(std::span<const Frame> frames) override {
+    queue_runs();
+    sender_.queue_frames(frames);
+  }
+  void discard_frames(std::span<const Frame> /*frames*/) override {}
+  [[nodiscard]] std::size_t get_max_held_buffer_count() const override { return 0; }
+
  private:
+  static constexpr EthernetLink link{.destination_mac = {{2, 0, 0, 0, 0, 1}}, .mtu = UINT16_MAX};
+
+  void queue_runs() {
+    for (const DatagramRun& run : writer_.get_runs()) {
+      writer_.write_frames(run, link, /*uses_gso=*/false, packet_id_,
+                           [this](const OutgoingFrame& frame) { sender_.queue_frame(frame); });
+    }
+    writer_.close_runs();
+  }
+
   FrameWriter writer_;
   InterfaceSender sender_;
   std::uint32_t packet_id_ = 0;

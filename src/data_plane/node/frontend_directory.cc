@@ -160,6 +160,7 @@ void FrontendDirectory::send_probes(TimePoint current_time, bool has_quorum,
 }
 
 void FrontendDirectory::update_groups() {
+  ++version_;
   std::vector<std::string> responsive_groups;
   for (auto& [group_name, group] : monitored_groups_) {
     std::vector<IncarnationId> members;

@@ -84,6 +84,9 @@ class FrontendDirectory {
   // Without frontend, it goes to all of them.
   void write_failure_report(std::optional<LinkMemberId> frontend,
                             const proto::FailureReport& report);
+  // Changes with the version of any monitored group.
+  [[nodiscard]] std::uint32_t get_version() const { return version_; }
+
   void write_probe_response(LinkMemberId frontend);
   void handle_probe_response(LinkMemberId sender);
   // Writes the probes that are due to the link. If has_quorum, a probe also carries a response to a
@@ -132,6 +135,7 @@ class FrontendDirectory {
   std::map<LinkMemberId, Frontend> frontends_;
   std::map<std::string, UsableFrontends> monitored_groups_;
   GroupNames responsive_groups_;
+  std::uint32_t version_ = 0;
 };
 
 }  // namespace ipsecgw

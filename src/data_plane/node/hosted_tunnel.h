@@ -54,7 +54,13 @@ struct alignas(64) HostedTunnel {
            });
   }
 
-  // Starts loading what every packet reads.
+  // Starts loading what the fast path reads for a packet in direction, which is one of meters.
+  void prefetch_counters(const DirectionMeters& direction) const {
+    __builtin_prefetch(&traffic);
+    __builtin_prefetch(&meters);
+    __builtin_prefetch(&direction);
+  }
+  // The same for the stages.
   void prefetch_state() const {
     prefetch_range(this, &drain);
     prefetch_range(&meters, &meters.tenant);
@@ -62,14 +68,14 @@ struct alignas(64) HostedTunnel {
 
   const TunnelIndex index;
   PeerMonitor peer;
+  TunnelTraffic traffic;  // Since the last TunnelTable::collect_traffic().
   CachedPathMtu path_mtu;
   EgressSelector egress;
   InstalledSaSet sas;
   HostedTunnelSettings settings;
-  TunnelTraffic traffic;  // Since the last TunnelTable::collect_traffic().
   Ownership ownership;
   SourceDrain drain;
-  TunnelMeters meters;
+  alignas(cache_line_size) TunnelMeters meters;
 
   const std::uint64_t uid;
   TunnelTenures tenures;

@@ -2,8 +2,6 @@
 
 #include "proto/transfer.pb.h"
 #include "shared/common/proto_conversion.h"
-#include "shared/ledger/outbound_block.h"
-#include "shared/packet/datagram.h"
 #include "shared/packet/icmp_error.h"
 #include "shared/packet/prefetch.h"
 
@@ -41,9 +39,9 @@ bool admit_fragment(const IpPacketInfo& fragment, esp::FragmentTracker& tracker,
 
 InstalledSa::InstalledSa(const proto::ChildSa& child_sa)
     : selectors_(child_sa.parameters()),
-      first_epoch_(child_sa.first_epoch()),
       is_outbound_enabled_(child_sa.parameters().is_outbound_enabled()),
       ike_peer_(to_endpoint(child_sa.peer())),
+      first_epoch_(child_sa.first_epoch()),
       id_(child_sa.parameters().sa_id()),
       origin_{child_sa.parameters().origin().lineage(),
               child_sa.parameters().origin().serial_number()},
@@ -89,32 +87,30 @@ LedgerRound InstalledSa::register_counters(TenureId tenure, Epoch epoch, LedgerR
 Expected<esp::InnerPacket, DropReason> InstalledSa::decrypt_packet(
     const esp::Header& header, ByteSpan packet, const Endpoint& source, MutableByteSpan output,
     const esp::ExpectedIcv* icv, LedgerReplicator& ledger) {
-  if (is_lost_) return make_unexpected(DropReason::replayed);
-  ReplayWindow& window = counters_.window;
   const esp::SequenceNumber number = infer_number(header);
-  // This check only saves the decryption. The one that counts follows the authentication.
-  if (window.is_seen(number)) return make_unexpected(DropReason::replayed);
-  ledger.prefetch_entry(ledger_handle_);
+  if (is_lost_ || is_replay(number)) return make_unexpected(DropReason::replayed);
+  prefetch_ledger_entry(ledger);
   const auto inner_packet = inbound_.decrypt_packet(number, packet, output, icv);
-  if (inner_packet || esp::is_authentic(inner_packet.error())) {
-    if (!window.accept_number(number)) return make_unexpected(DropReason::replayed);
-    counters_.inbound_byte_count += packet.size();
-    if (number == window.get_highest_number()) {
-      bool has_new_peer = false;
-      // Only a NAT can move a peer without IKE, and raw ESP crosses none (RFC 7296, section 2.23).
-      if (source.port != raw_esp_port && ike_peer_.port != raw_esp_port) {
-        has_new_peer = source != ike_peer_ && source != counters_.observed_peer;
-        counters_.observed_peer = source == ike_peer_ ? Endpoint{} : source;
-        unverified_credit_ = std::min(unverified_credit_ + max_amplification_factor * packet.size(),
-                                      max_unverified_credit);
-      }
-      ledger.raise_inbound_mark(ledger_handle_, number, counters_.observed_peer);
-      // Further changes do not extend the wait, or a peer that alternates ports would get nothing.
-      if (has_new_peer && peer_round_ <= ledger.get_committed_round()) [[unlikely]] {
-        peer_round_ = ledger.get_required_round();
-      }
-    }
+  if ((inner_packet || esp::is_authentic(inner_packet.error())) &&
+      !accept_packet(number, packet.size(), source, ledger)) {
+    return make_unexpected(DropReason::replayed);
   }
+  return check_inner_packet(inner_packet);
+}
+
+void InstalledSa::follow_peer(esp::SequenceNumber number, const Endpoint& source,
+                              LedgerReplicator& ledger) {
+  counters_.observed_peer = source == ike_peer_ ? Endpoint{} : source;
+  outbound_record.generation = 0;
+  ledger.raise_inbound_mark(ledger_handle_, number, counters_.observed_peer);
+  // Further changes do not extend the wait, or a peer that alternates ports would get nothing.
+  if (source != ike_peer_ && peer_round_ <= ledger.get_committed_round()) {
+    peer_round_ = ledger.get_required_round();
+  }
+}
+
+Expected<esp::InnerPacket, DropReason> InstalledSa::check_inner_packet(
+    const Expected<esp::InnerPacket, esp::DecryptError>& inner_packet) {
   if (!inner_packet) return make_unexpected(to_drop_reason(inner_packet.error()));
   const IpPacketInfo& info = inner_packet->info;
   if (!(info.is_fragment ? admit_inbound_fragment(info) : selectors_.matches_inbound(info))) {
@@ -147,26 +143,9 @@ bool InstalledSa::queue_icv(const esp::Header& header, ByteSpan packet, esp::Exp
   return !counters_.window.is_seen(number) && inbound_.queue_icv(number, packet, icv, batch);
 }
 
-OutboundState InstalledSa::prepare_outbound(LedgerReplicator& ledger) {
-  const esp::SequenceNumber number = counters_.next_outbound_number;
-  if (number > esp::get_max_sequence_number(outbound_.uses_esn())) {
-    return OutboundState::exhausted;
-  }
-  if (reservation_round_ <= ledger.get_committed_round()) {
-    committed_limit_ = requested_limit_;
-    reserve_outbound_numbers(ledger);
-  }
-  return number < committed_limit_ && peer_round_ <= ledger.get_committed_round()
-             ? OutboundState::ready
-             : OutboundState::awaiting_commit;
-}
-
 void InstalledSa::encrypt_packet(ByteSpan inner_packet, MutableByteSpan output,
                                  esp::JobBatch& batch) {
-  const esp::SequenceNumber number = counters_.next_outbound_number++;
-  IPSECGW_CHECK(number < committed_limit_, "sequence_number={} is not below committed_limit={}",
-                number, committed_limit_);
-  counters_.outbound_byte_count += output.size();
+  const esp::SequenceNumber number = take_outbound_number(output.size());
   outbound_.encrypt_packet(number, esp::make_iv(iv_prefix_, number), inner_packet, output, &batch);
 }
 
@@ -189,7 +168,7 @@ void InstalledSa::prefetch_outbound() const {
   outbound_.prefetch_key();
 }
 
-void InstalledSa::prefetch_state() const { prefetch_range(this, &counters_.window); }
+void InstalledSa::prefetch_state() const { prefetch_range(&selectors_, &counters_.window); }
 
 bool InstalledSa::has_expired(std::uint64_t lifetime_bytes) const {
   return lifetime_bytes != 0 && get_max_byte_count() >= lifetime_bytes / 10 * 11;

@@ -18,7 +18,7 @@ void LoadMeter::scan_tunnels(TimePoint current_time) {
     return (count - std::exchange(previous_count, count)).get_rate(current_time - last_scan_time_);
   };
   const bool is_finished =
-      tunnels_.visit_next_tunnels(last_scanned_index_, [&](HostedTunnel& tunnel) {
+      tunnels_.sample_next_tunnels(last_scanned_index_, [&](HostedTunnel& tunnel) {
         tunnels_.collect_traffic(tunnel, /*is_departure=*/false);
         const TrafficRate inbound =
             sample_rate(tunnel.meters.inbound.offered, tunnel.reported_inbound_count);

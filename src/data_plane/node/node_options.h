@@ -20,6 +20,8 @@ struct NodeOptions {
   // overloaded.
   CapacityModel measured_capacity;
   std::size_t underlay_mtu = ethernet_mtu;
+  // Only tests and benchmarks clear it, to compare the stages with the fast path.
+  bool uses_fast_path = true;
 
   // Fits the MTU in either address family.
   [[nodiscard]] std::size_t get_max_datagram_size() const {

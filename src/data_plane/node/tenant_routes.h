@@ -36,6 +36,12 @@ struct SharedRoutes {
 // leaving this object, which saves the two cache misses of a hash table.
 class TenantRoutes {
  public:
+  struct Route {
+    NumericAddressRange destinations;
+    NextHop next_hop;
+    std::uint8_t prefix_length;
+  };
+
   // Has no route.
   TenantRoutes() = default;
   // network has no routes if tables.vtep_routes is set.
@@ -47,6 +53,12 @@ class TenantRoutes {
     const bool is_match = only_route_->destinations.contains(destination);
     return is_match ? &only_route_->next_hop : nullptr;
   }
+
+  // Returns null unless the network has exactly one route to a VTEP.
+  [[nodiscard]] const Route* get_only_route() const {
+    return only_route_ ? &*only_route_ : nullptr;
+  }
+  [[nodiscard]] bool has_tunnel_routes() const { return tables_.tunnel_routes != nullptr; }
 
   // Returns whether any route leads to a VTEP at address.
   [[nodiscard]] bool has_vtep(const IpAddress& address) const {
@@ -64,12 +76,6 @@ class TenantRoutes {
   [[nodiscard]] bool is_behind_vtep(const IpAddress& destination) const;
 
  private:
-  struct Route {
-    NumericAddressRange destinations;
-    NextHop next_hop;
-    std::uint8_t prefix_length;
-  };
-
   [[nodiscard]] const NextHop* find_next_hop_in_table(const IpAddress& destination) const;
   [[nodiscard]] bool is_source_allowed_by_table(const IpAddress& source,
                                                 TunnelIndex tunnel_index) const;

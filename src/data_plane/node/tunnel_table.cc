@@ -1,5 +1,7 @@
 #include "data_plane/node/tunnel_table.h"
 
+#include <bit>
+
 #include "proto/transfer.pb.h"
 #include "shared/common/prefix_list.h"
 #include "shared/common/proto_conversion.h"
@@ -34,15 +36,34 @@ HostedTunnelSettings make_settings(const proto::TunnelSpec& spec, const SharedRo
 
 bool TunnelTable::visit_next_tunnels(TunnelIndex& cursor,
                                      absl::FunctionRef<void(HostedTunnel&)> visit_tunnel) {
+  return sample_next_tunnels(cursor, [&](HostedTunnel& tunnel) {
+    outdate_records(tunnel.index);
+    visit_tunnel(tunnel);
+  });
+}
+
+bool TunnelTable::sample_next_tunnels(TunnelIndex& cursor,
+                                      absl::FunctionRef<void(HostedTunnel&)> sample_tunnel) {
   constexpr int max_tunnels_per_step = 256;
   auto position = tunnels_.upper_bound(cursor);
   for (int count = 0; position != tunnels_.end(); ++position, ++count) {
     if (count == max_tunnels_per_step) return false;
     cursor = position->first;
-    visit_tunnel(*position->second);
+    sample_tunnel(*position->second);
   }
   cursor = 0;
   return true;
+}
+
+InstalledSa* TunnelTable::cache_sa(TunnelIndex index) {
+  HostedTunnel* tunnel = look_up_tunnel(index);
+  if (tunnel == nullptr || tunnel->sas.is_empty()) return nullptr;
+  for (const auto& [spi, sa] : tunnel->sas.get_children()) {
+    sa->inbound_record.tunnel = sa->outbound_record.tunnel = tunnel;
+    sa->inbound_record.generation = sa->outbound_record.generation = 0;
+  }
+  if (index >= cached_sas_.size()) cached_sas_.resize(std::bit_ceil(index + 1));
+  return cached_sas_[index] = tunnel->sas.get_children().front().sa.get();
 }
 
 Ownership& TunnelTable::get_ownership(TunnelIndex index) {
@@ -72,6 +93,7 @@ void TunnelTable::erase_tunnel(HostedTunnel& tunnel) {
   discard_records(tunnel);
   fences_[index] = tunnel.ownership;
   lookup_table_.erase(index);
+  outdate_records(index);
   tunnels_.erase(index);
 }
 

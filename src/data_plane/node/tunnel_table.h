@@ -24,15 +24,27 @@ class TunnelTable {
       : ledger_(ledger), frontends_(frontends), measured_capacity_(std::move(measured_capacity)) {}
 
   // Returns null if the worker holds no such tunnel. The result is valid until erase_tunnel().
-  [[nodiscard]] HostedTunnel* find_tunnel(TunnelIndex index) const {
-    const auto position = lookup_table_.find(index);
-    return position == lookup_table_.end() ? nullptr : position->second;
+  [[nodiscard]] HostedTunnel* find_tunnel(TunnelIndex index) {
+    outdate_records(index);
+    return look_up_tunnel(index);
   }
+  // Returns the newest SA of a tunnel, or null. The records of its SAs (sa_records.h) know their
+  // tunnel, and are outdated if any other method has handed it out since the previous call. So no
+  // component that changes a tunnel needs to know about them.
+  [[nodiscard]] InstalledSa* find_cached_sa(TunnelIndex index) {
+    if (index < cached_sas_.size() && cached_sas_[index] != nullptr) [[likely]]
+      return cached_sas_[index];
+    return cache_sa(index);
+  }
+  [[nodiscard]] std::uint32_t get_frontend_version() const { return frontends_.get_version(); }
   // Starts loading what find_tunnel() reads.
   void prefetch_lookup(TunnelIndex index) const { prefetch_table_entry(lookup_table_, index); }
   // One step of a scan that is short enough not to delay packets. Visits the next tunnels after
   // index cursor and advances it. At the end of the table, resets it to 0 and returns true.
   bool visit_next_tunnels(TunnelIndex& cursor, absl::FunctionRef<void(HostedTunnel&)> visit_tunnel);
+  // The same for a visitor that changes only meters and counts, so that the records stay current.
+  bool sample_next_tunnels(TunnelIndex& cursor,
+                           absl::FunctionRef<void(HostedTunnel&)> sample_tunnel);
   [[nodiscard]] std::size_t get_tunnel_count() const { return tunnels_.size(); }
   [[nodiscard]] TenantTable& get_tenants() { return tenants_; }
 
@@ -72,6 +84,14 @@ class TunnelTable {
     LedgerKey key;
   };
 
+  [[nodiscard]] HostedTunnel* look_up_tunnel(TunnelIndex index) const {
+    const auto position = lookup_table_.find(index);
+    return position == lookup_table_.end() ? nullptr : position->second;
+  }
+  void outdate_records(TunnelIndex index) {
+    if (index < cached_sas_.size()) cached_sas_[index] = nullptr;
+  }
+  [[nodiscard]] InstalledSa* cache_sa(TunnelIndex index);
   void schedule_deletion(const LedgerKey& key);
 
   LedgerReplicator& ledger_;
@@ -82,6 +102,7 @@ class TunnelTable {
   HugePagePool tunnel_pool_{sizeof(HostedTunnel)};
   std::map<TunnelIndex, HugePagePool::Pointer<HostedTunnel>> tunnels_;
   absl::flat_hash_map<TunnelIndex, HostedTunnel*> lookup_table_;
+  std::vector<InstalledSa*> cached_sas_;                // By tunnel index.
   absl::flat_hash_map<TunnelIndex, Ownership> fences_;  // Of the indexes that are not held.
   std::deque<PendingDeletion> pending_deletions_;
   TrafficBatch traffic_;

@@ -38,7 +38,7 @@ Worker::Worker(const WorkerContext& context, const proto::NodeDirective& directi
       tunnels_(ledger_, frontends_, context.options.measured_capacity),
       rate_limits_(tunnels_, link_),
       load_meter_(tunnels_, CapacityModel::from_node(directive.record().node()), current_time),
-      packets_(tunnels_, ledger_, *output_, enforcer_, counters_, context.options.underlay_mtu),
+      packets_(tunnels_, ledger_, *output_, enforcer_, counters_, context.options),
       reporter_(id_, tunnels_, {ledger_, *output_}, PathMtuProber(*output_)),
       transfers_(id_, tunnels_, packets_, ledger_, channel_, reporter_, counters_,
                  LivenessTimings(context.options.ledger.failure_timeout).seal_timeout) {

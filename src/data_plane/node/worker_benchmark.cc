@@ -1,11 +1,13 @@
 // The time per packet of one worker and its three witnesses, without system calls. The packets are
 // made in advance, and there are too many of them to stay in a core's cache.
 #include <benchmark/benchmark.h>
+#include <sys/mman.h>
 
 #include <random>
 
 #include "data_plane/node/synthetic_frontend.h"
 #include "data_plane/node/worker.h"
+#include "data_plane/packet_io/cpu_throttle.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/common/testing/seeded_random.h"
 #include "shared/ledger/witness_host.h"
@@ -14,11 +16,14 @@
 namespace ipsecgw {
 namespace {
 
-constexpr std::size_t batches_per_pass = 512;
+constexpr std::size_t batches_per_pass = 256;
 constexpr std::size_t witness_count = 3;
-constexpr Duration arrival_interval = 800ns;  // Sets the number of packets in a ledger round.
+constexpr Duration arrival_interval = 300ns;  // Sets the number of packets in a ledger round.
 constexpr std::size_t full_packet_size = 1400;
 constexpr Endpoint frontend_endpoint{.port = 1000};
+
+// How packets reach the worker. `buffers` is the direct path with DPDK's layout and ownership.
+enum class Input : std::uint8_t { relay, ring, buffers };
 
 // Keeps what is sent, in contiguous memory as a receive ring does.
 class MemoryQueue final : public DatagramOutput {
@@ -42,7 +47,7 @@ class MemoryQueue final : public DatagramOutput {
   PacketBuffer<> payloads_;
 };
 
-class DiscardingOutput final : public DatagramOutput, public EdgeOutput {
+class DiscardingOutput final : public DatagramOutput, public EdgeOutput, public FramePort {
  public:
   void send_batch(std::span<const OutgoingDatagram> /*datagrams*/) override {}
   MutableByteSpan reserve_datagram(const EdgeHeader& /*header*/, std::size_t size) override {
@@ -54,26 +59,71 @@ class DiscardingOutput final : public DatagramOutput, public EdgeOutput {
     payloads_.clear_packets();
     return true;
   }
+  FramePort* get_frame_port() override { return this; }
+  std::optional<FrameRoute> find_route(const IpAddress& /*source*/,
+                                       const IpAddress& /*destination*/) override {
+    return FrameRoute{.link_mtu = ethernet_mtu, .packet_id = &packet_id_};
+  }
+  [[nodiscard]] std::uint32_t get_route_version() const override { return 0; }
+  void queue_frames(std::span<const Frame> /*frames*/) override {}
+  void discard_frames(std::span<const Frame> /*frames*/) override {}
+  [[nodiscard]] std::size_t get_max_held_buffer_count() const override { return 8192; }
 
  private:
+  std::uint32_t packet_id_ = 0;
   PacketBuffer<> payloads_;
+};
+
+// Buffers with the size and headroom of DPDK's, in huge pages.
+class BufferPool {
+ public:
+  // Moves the payloads to the buffers, whose earlier content is lost.
+  void lend_buffers(std::span<ReceivedDatagram> datagrams) {
+    if (handles_.empty()) {
+      handles_.resize(datagrams.size());
+      const std::size_t size = datagrams.size() * buffer_size;
+      memory_ = std::make_unique_for_overwrite<HugePage[]>(size / sizeof(HugePage) + 1);
+      madvise(memory_.get(), size, MADV_HUGEPAGE);
+    }
+    auto* buffer = reinterpret_cast<std::uint8_t*>(memory_.get());
+    for (std::size_t index = 0; index < datagrams.size(); ++index, buffer += buffer_size) {
+      ReceivedDatagram& datagram = datagrams[index];
+      const MutableByteSpan payload(buffer + payload_offset, datagram.payload.size());
+      copy_bytes(std::exchange(datagram.payload, payload), payload);
+      handles_.at(index) = reinterpret_cast<FrameBuffer*>(buffer);
+      datagram.buffer_handle = &handles_[index];
+    }
+  }
+
+ private:
+  struct alignas(2 << 20) HugePage {
+    std::array<std::uint8_t, 2 << 20> bytes;
+  };
+  static constexpr std::size_t buffer_size = 2368;
+  static constexpr std::size_t payload_offset = 256 + min_frame_headroom_size;
+
+  std::unique_ptr<HugePage[]> memory_;
+  std::vector<FrameBuffer*> handles_;
 };
 
 class WorkerBenchmark {
  public:
   // The arguments of state are the tunnel count and the cipher.
-  WorkerBenchmark(benchmark::State& state, DataPath data_path)
+  WorkerBenchmark(benchmark::State& state, Input input, bool uses_fast_path = true)
       : state_(state),
-        frontend_({.endpoint = frontend_endpoint, .data_path = data_path}, input_, random_) {
+        lends_buffers_(input == Input::buffers),
+        frontend_({.endpoint = frontend_endpoint,
+                   .data_path = input == Input::relay ? DataPath::relay : DataPath::direct},
+                  input_, random_) {
     proto::NodeDirective directive = frontend_.get_directive();
     while (witnesses_.size() < witness_count) add_witness(directive);
     worker_.emplace(WorkerContext{0,
-                                  {},
+                                  {.uses_fast_path = uses_fast_path},
                                   output_,
                                   updates_,
                                   random_,
                                   counters_,
-                                  data_path == DataPath::direct ? &output_ : nullptr},
+                                  input == Input::relay ? nullptr : &output_},
                     directive, time_);
     for (std::int64_t count = 0; count < state.range(0); ++count) {
       worker_->handle_acquire(frontend_.add_tunnel(static_cast<proto::EspCipher>(state.range(1))),
@@ -93,9 +143,10 @@ class WorkerBenchmark {
         frontend_.flush_packets();
         batch_end = input_.datagrams.size();
       }
-      const TimePoint start_time = Clock::now();
+      if (lends_buffers_) pool_.lend_buffers(input_.datagrams);
+      const Duration start_time = read_thread_cpu_time();
       run_pass(batch_ends, batch_size);
-      state_.SetIterationTime(to_seconds(Clock::now() - start_time));
+      state_.SetIterationTime(to_seconds(read_thread_cpu_time() - start_time));
     }
     const std::uint64_t processed_count =
         counters_.inbound.packets.get_value() + counters_.outbound.packets.get_value();
@@ -142,6 +193,8 @@ class WorkerBenchmark {
   }
 
   benchmark::State& state_;
+  bool lends_buffers_;
+  BufferPool pool_;
   SeededRandom random_{1};
   TimePoint time_{1h};
   WorkerCounters counters_;
@@ -156,8 +209,8 @@ class WorkerBenchmark {
 
 // Both directions. Half of the tunnels are idle, and the others have Zipf weights. The sizes are 7
 // parts 40-100 bytes, 4 parts 101-1,399 bytes and 1 part 1,400 bytes.
-void process_mixed_packets(benchmark::State& state, DataPath data_path) {
-  constexpr std::size_t batch_size = 64;
+void process_mixed_packets(benchmark::State& state, Input input, bool uses_fast_path = true) {
+  constexpr std::size_t batch_size = 128;
   std::vector<double> weights((state.range(0) + 1) / 2);
   for (double rank = 0; double& weight : weights) weight = 1 / ++rank;
   std::discrete_distribution<TunnelIndex> ranks(weights.begin(), weights.end());
@@ -166,29 +219,38 @@ void process_mixed_packets(benchmark::State& state, DataPath data_path) {
   std::piecewise_constant_distribution<> sizes(size_bounds.begin(), size_bounds.end(),
                                                size_weights.begin());
   std::mt19937_64 engine;
-  WorkerBenchmark(state, data_path).run_passes(batch_size, [&](SyntheticFrontend& frontend, auto&) {
-    for (std::size_t count = 0; count < batch_size; ++count) {
-      const auto size = static_cast<std::size_t>(sizes(engine));
-      const TunnelIndex index = 1 + 2 * ranks(engine);
-      if (engine() % 2 == 0) {
-        frontend.write_outbound_packet(index, size);
-      } else {
-        frontend.write_inbound_packet(index, size);
-      }
-    }
-  });
+  WorkerBenchmark(state, input, uses_fast_path)
+      .run_passes(batch_size, [&](SyntheticFrontend& frontend, auto&) {
+        for (std::size_t count = 0; count < batch_size; ++count) {
+          const auto size = static_cast<std::size_t>(sizes(engine));
+          const TunnelIndex index = 1 + 2 * ranks(engine);
+          if (engine() % 2 == 0) {
+            frontend.write_outbound_packet(index, size);
+          } else {
+            frontend.write_inbound_packet(index, size);
+          }
+        }
+      });
 }
-BENCHMARK_CAPTURE(process_mixed_packets, direct, DataPath::direct)
+BENCHMARK_CAPTURE(process_mixed_packets, ring, Input::ring)
     ->Name("process_mixed_packets")
     ->ArgNames({"tunnels", "cipher"})
-    ->ArgsProduct({{1, 20'000}, {proto::ESP_CIPHER_AES_256_GCM}})
+    ->ArgsProduct({{1, 15'000}, {proto::ESP_CIPHER_AES_256_GCM}})
     ->ArgsProduct({{2000}, benchmark::CreateDenseRange(1, proto::EspCipher_MAX, 1)})
     ->UseManualTime();
-BENCHMARK_CAPTURE(process_mixed_packets, relay, DataPath::relay)
+BENCHMARK_CAPTURE(process_mixed_packets, buffers, Input::buffers)
+    ->Name("process_owned_buffers")
+    ->ArgsProduct({{2000, 15'000}, {proto::ESP_CIPHER_AES_256_GCM}})
+    ->UseManualTime();
+BENCHMARK_CAPTURE(process_mixed_packets, stages, Input::buffers, /*uses_fast_path=*/false)
+    ->Name("process_without_fast_path")
+    ->ArgsProduct({{2000, 15'000}, {proto::ESP_CIPHER_AES_256_GCM}})
+    ->UseManualTime();
+BENCHMARK_CAPTURE(process_mixed_packets, relay, Input::relay)
     ->Name("process_relayed_packets")
     ->Args({2000, proto::ESP_CIPHER_AES_256_GCM})
     ->UseManualTime();
-BENCHMARK_CAPTURE(process_mixed_packets, direct, DataPath::direct)
+BENCHMARK_CAPTURE(process_mixed_packets, ring, Input::ring)
     ->Name("run_workers")
     ->Args({2000, proto::ESP_CIPHER_AES_256_GCM})
     ->ThreadRange(1, 8)
@@ -197,7 +259,7 @@ BENCHMARK_CAPTURE(process_mixed_packets, direct, DataPath::direct)
 // One tunnel's full-sized packets in one direction, as GSO aggregates.
 void process_aggregates(benchmark::State& state, bool is_inbound) {
   constexpr std::size_t run_length = 44;
-  WorkerBenchmark(state, DataPath::direct)
+  WorkerBenchmark(state, Input::ring)
       .run_passes(run_length, [&](SyntheticFrontend& frontend, MemoryQueue& input) {
         const std::size_t segment_size =
             frontend.write_packets(/*index=*/1, is_inbound, full_packet_size, run_length);

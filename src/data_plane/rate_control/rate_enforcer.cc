@@ -7,9 +7,8 @@ void RateEnforcer::start_batch(std::size_t packet_count, Duration oldest_delay,
   // An overload first shows as batches that empty the socket but grow.
   constexpr Duration max_batch_duration = 25ms;
   queue_delay_ = std::max(newest_delay, oldest_delay - max_batch_duration);
-  arrival_time_ = std::max(arrival_time_, current_time - oldest_delay);
-  const Duration batch_duration =
-      std::max<Duration>(current_time - newest_delay - arrival_time_, 0s);
+  batch_time_ = std::max(batch_time_, current_time - oldest_delay);
+  const Duration batch_duration = std::max<Duration>(current_time - newest_delay - batch_time_, 0s);
   arrival_interval_ = batch_duration / std::max<Duration::rep>(packet_count, 1);
 }
 

@@ -30,14 +30,17 @@ class RateEnforcer {
   void start_batch(std::size_t packet_count, Duration oldest_delay, Duration newest_delay,
                    TimePoint current_time);
 
+  // Returns the arrival time of the batch's next packet.
+  [[nodiscard]] TimePoint take_arrival_time() { return batch_time_ += arrival_interval_; }
+
   // While is_overloaded(), call it before admit_packet() with the front ends that relay the packet,
   // or zero. Dropping a packet that passes no congested thread would relieve none.
   void set_packet_path(ClassMeters& meters, LinkMemberId ingress, LinkMemberId egress) const;
 
   // Charges no bucket. Once an admitted packet is processed, call one of the charge methods.
-  [[nodiscard]] Expected<void, DropReason> admit_packet(TunnelMeters& meters,
-                                                        MeteredPacket packet) {
-    arrival_time_ += arrival_interval_;
+  [[nodiscard]] Expected<void, DropReason> admit_packet(TunnelMeters& meters, MeteredPacket packet,
+                                                        TimePoint arrival_time) {
+    arrival_time_ = arrival_time;
     work_ += meters.cost.get_cost(packet.size);
     if (is_overloaded()) [[unlikely]]
       return admit_under_overload(meters, packet);
@@ -45,6 +48,8 @@ class RateEnforcer {
     packet.is_expedited |= packet.traffic_class != proto::TRAFFIC_CLASS_OUTBOUND;
     return check_peak_rates(meters, packet);
   }
+  // Continues with a packet after which others have been admitted.
+  void resume_packet(TimePoint arrival_time) { arrival_time_ = arrival_time; }
   // Admitted ESP must pass this check again as plaintext.
   [[nodiscard]] Expected<void, DropReason> check_peak_rates(TunnelMeters& meters,
                                                             MeteredPacket packet) const {
@@ -61,8 +66,6 @@ class RateEnforcer {
     }
     return make_unexpected(DropReason::above_peak_rate);
   }
-  // Of the packet that was admitted last.
-  [[nodiscard]] TimePoint get_arrival_time() const { return arrival_time_; }
 
   // A packet that has waited is charged as of its arrival_time, so a backlog is not a burst.
   void charge_packet(TunnelMeters& meters, MeteredPacket inner_packet, TimePoint arrival_time) {
@@ -105,7 +108,8 @@ class RateEnforcer {
   [[nodiscard]] Expected<void, DropReason> admit_under_overload(TunnelMeters& meters,
                                                                 MeteredPacket packet);
 
-  TimePoint arrival_time_;
+  TimePoint batch_time_;    // The latest result of take_arrival_time().
+  TimePoint arrival_time_;  // Of the packet that was admitted or resumed last.
   Duration arrival_interval_{};
   FairShare fair_share_;
   // Both since the last iteration.

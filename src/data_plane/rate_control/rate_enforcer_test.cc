@@ -119,7 +119,8 @@ class RateEnforcerTest : public testing::Test {
                                 source.frontend);
     }
     const MeteredPacket packet{source.traffic_class, source.is_expedited, packet_size};
-    if (!enforcer_.admit_packet(source.meters, packet)) {
+    const TimePoint arrival_time = enforcer_.take_arrival_time();
+    if (!enforcer_.admit_packet(source.meters, packet, arrival_time)) {
       ++source.dropped_count;
       return forwarding_cost_ / 50;
     }
@@ -131,7 +132,7 @@ class RateEnforcerTest : public testing::Test {
       ++source.dropped_count;
       return forwarding_cost_ / 2;
     }
-    enforcer_.charge_packet(source.meters, packet, enforcer_.get_arrival_time());
+    enforcer_.charge_packet(source.meters, packet, arrival_time);
     ++source.forwarded_count;
     return forwarding_cost_;
   }

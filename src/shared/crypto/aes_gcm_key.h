@@ -1,6 +1,7 @@
 // AES-GCM for the packet path, on the fastest ipsec-mb implementation that the CPU supports.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "shared/common/bytes.h"
@@ -31,6 +32,13 @@ class AesGcmKey {
   // disjoint from message.
   [[nodiscard]] bool decrypt_message(const Nonce& nonce, ByteSpan associated_data, ByteSpan message,
                                      std::uint8_t* output) const;
+
+  // Returns the offset from which a message of at most max_size bytes reads the hash key's powers.
+  // The round keys are the first round_keys_size bytes of the object.
+  [[nodiscard]] static constexpr std::size_t get_powers_offset(std::size_t max_size) {
+    return key_data_size - std::min(max_size + tag_size, key_data_size - round_keys_size);
+  }
+  static constexpr std::size_t round_keys_size = 240;
 
  private:
   static constexpr std::size_t cache_line_size = 64;

@@ -34,6 +34,10 @@ inline constexpr std::size_t ipv6_hop_limit_offset = 7;
   return packet[is_ipv4_packet(packet) ? ipv4_ttl_offset : ipv6_hop_limit_offset];
 }
 
+[[nodiscard]] inline bool can_decrement_hop_limit(ByteSpan packet) {
+  return get_hop_limit(packet) > 1;
+}
+
 // Accounts in the checksum at field for the change of one 16-bit word (RFC 1624, equation 3).
 inline void update_checksum(std::uint8_t* field, std::uint16_t old_word, std::uint16_t new_word) {
   std::uint32_t sum =

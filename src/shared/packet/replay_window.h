@@ -33,6 +33,11 @@ class ReplayWindow {
            (missing_bits_[get_word_index(number)] & get_bit_mask(number)) == 0;
   }
 
+  // Starts loading what accept_number() reads for a number that ends in low_bits.
+  void prefetch_number(std::uint32_t low_bits) const {
+    __builtin_prefetch(&missing_bits_[get_word_index(low_bits)]);
+  }
+
   // Adds the number of an authenticated packet. Returns false if it was already seen.
   [[nodiscard]] bool accept_number(std::uint64_t number) {
     if (is_seen(number)) return false;

@@ -7,6 +7,7 @@ namespace ipsecgw {
 
 inline constexpr std::size_t min_tcp_header_size = 20;
 inline constexpr std::size_t tcp_flags_offset = 13;
+inline constexpr std::uint8_t tcp_syn_flag = 0x02;
 
 // segment has at least min_tcp_header_size bytes. The result is not validated.
 [[nodiscard]] inline std::size_t get_tcp_header_size(ByteSpan segment) {
@@ -17,10 +18,9 @@ inline constexpr std::size_t tcp_flags_offset = 13;
 // In each function, packet spans exactly the IP packet that info describes.
 
 [[nodiscard]] inline bool is_tcp_syn(ByteSpan packet, const IpPacketInfo& info) {
-  constexpr std::uint8_t syn_flag = 0x02;
   return info.protocol == ip_protocol_tcp && info.fragment_offset == 0 &&
          packet.size() >= info.header_size + min_tcp_header_size &&
-         (packet[info.header_size + tcp_flags_offset] & syn_flag) != 0;
+         (packet[info.header_size + tcp_flags_offset] & tcp_syn_flag) != 0;
 }
 
 // Requires is_tcp_syn(). Lowers the MSS option, so that the other end's packets fit mtu.

@@ -45,6 +45,18 @@ Expected<void, DropReason> DirectAdapter::queue_datagram(const OutputHeader& hea
   return {};
 }
 
+FrameTemplate DirectAdapter::make_template(const OutputHeader& header) {
+  const EdgeHeader edge_header = make_edge_header(header);
+  const IpAddress& source = edge_header.source.address;
+  const IpAddress& destination = edge_header.destination.address;
+  FramePort* port = get_frame_port();
+  if (port == nullptr || !can_send(header) || source.get_family() != destination.get_family()) {
+    return {};
+  }
+  const std::optional<FrameRoute> route = port->find_route(source, destination);
+  return route ? FrameTemplate(edge_header, *route) : FrameTemplate();
+}
+
 bool DirectAdapter::write_barrier(const Egress& egress, const OutputBarrier& barrier) {
   barriers_.emplace_back(egress, barrier);
   return true;

@@ -17,6 +17,8 @@ class DirectAdapter final : public PacketOutput {
                                                          std::size_t payload_size) override;
   Expected<void, DropReason> queue_datagram(const OutputHeader& header, MutableByteSpan payload,
                                             bool has_headroom) override;
+  FramePort* get_frame_port() override { return edge_.get_frame_port(); }
+  FrameTemplate make_template(const OutputHeader& header) override;
   bool write_barrier(const Egress& egress, const OutputBarrier& barrier) override;
   Expected<void, DropReason> return_packet(FrontendId frontend, const Packet& packet) override {
     return relay_.return_packet(frontend, packet);

@@ -293,6 +293,7 @@ TEST_F(DirectPathTest, ReadsThePeerFromAnIpv6Header) {
 }
 
 TEST_F(DirectPathTest, PassesAReportedPathMtuToTheOutput) {
+  edge_interfaces[0]->has_routes = false;  // A frame does not show the MTU that it was tested for.
   place_tunnel(worker);
   Bytes reports;
   append_path_mtu_report({make_endpoint(test_peer).address, /*outbound_spi=*/1, 1300}, reports);

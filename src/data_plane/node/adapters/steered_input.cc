@@ -101,10 +101,11 @@ std::span<Packet> SteeredInput::read_datagrams(std::span<const ReceivedDatagram>
     } else if (steered->segment_size != 0) {
       split_last_packet(steered->segment_size);
     } else if (steered->is_esp) {
-      continue;
+      packets_.back().buffer_handle = datagram.buffer_handle;
     } else if (has_invalid_checksum(steered->ip_packet, packets_.back().bytes)) {
       drop_last_packet(DropReason::invalid_checksum);
     } else {
+      packets_.back().buffer_handle = datagram.buffer_handle;
       decapsulate_last_packet(/*tcp_mss=*/0);
     }
   }
@@ -154,6 +155,7 @@ void SteeredInput::decapsulate_last_packet(std::size_t tcp_mss) {
 SteeredInput::Verdict SteeredInput::add_rewritten_packet(Packet packet, const IpPacketInfo& info,
                                                          std::size_t tcp_mss) {
   const ByteSpan bytes = packet.bytes;
+  packet.buffer_handle = nullptr;
   const std::size_t first_index = rewritten_packets_.get_packets().size();
   const auto reserve_packet = [this](std::size_t size) {
     return rewritten_packets_.append_packet(size);

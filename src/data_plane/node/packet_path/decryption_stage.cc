@@ -61,14 +61,25 @@ void DecryptionStage::finish_deferred_packets(ResultHandler handle_result) {
 
 PacketResult DecryptionStage::open_packet(HostedTunnel& tunnel, InstalledSa& sa, Packet& packet,
                                           const esp::ExpectedIcv* icv) {
-  ASSIGN_OR_RETURN(esp::InnerPacket inner_packet,
-                   sa.decrypt_packet(*esp::parse_header(packet.bytes), packet.bytes, packet.source,
-                                     delivery_.reserve_packet(tunnel, packet.bytes.size()), icv,
-                                     context_.ledger));
+  return forward_packet(
+      tunnel, sa, packet,
+      sa.decrypt_packet(*esp::parse_header(packet.bytes), packet.bytes, packet.source,
+                        delivery_.reserve_packet(tunnel, packet.bytes.size()), icv,
+                        context_.ledger),
+      [&](const esp::InnerPacket& inner_packet, const DeliveryStage::Route& route) {
+        delivery_.commit_packet(tunnel, route, inner_packet.bytes.size());
+      });
+}
+
+// RecordCache::build_inbound_record() states when these rules are known to admit a packet.
+PacketResult DecryptionStage::forward_packet(HostedTunnel& tunnel, const InstalledSa& sa,
+                                             Packet& packet,
+                                             Expected<esp::InnerPacket, DropReason> checked_packet,
+                                             DeliveryHandler deliver_packet) {
+  if (!checked_packet) return make_unexpected(checked_packet.error());
+  esp::InnerPacket& inner_packet = *checked_packet;
   const auto& [bytes, info] = inner_packet;
-  packet.is_expedited = is_expedited_forwarding(get_ds_field(bytes));
-  RETURN_IF_ERROR(context_.enforcer.check_peak_rates(
-      tunnel.meters, {proto::TRAFFIC_CLASS_FROM_PEER, packet.is_expedited, bytes.size()}));
+  RETURN_IF_ERROR(check_peak_rates(tunnel, packet, bytes));
   if (sa.is_admitted_by_quote(info)) [[unlikely]] {
     RETURN_IF_ERROR(check_router_error(tunnel.settings, inner_packet));
   }
@@ -91,14 +102,14 @@ PacketResult DecryptionStage::open_packet(HostedTunnel& tunnel, InstalledSa& sa,
   if (is_tcp_syn(bytes, info)) [[unlikely]] {
     clamp_tcp_mss(bytes, info, context_.path_mtus.get_tcp_mtu(tunnel, sa, info.destination));
   }
-  if (get_hop_limit(bytes) <= 1 || context_.path_mtus.may_exceed_inbound_mtu(tunnel, bytes.size()))
-      [[unlikely]] {
+  if (!can_decrement_hop_limit(bytes) ||
+      context_.path_mtus.may_exceed_inbound_mtu(tunnel, bytes.size())) [[unlikely]] {
     if (const auto result = enforce_limits(tunnel, inner_packet)) return *result;
   }
+  ASSIGN_OR_RETURN(const DeliveryStage::Route route, delivery_.find_route(tunnel, info));
   // The other tunnel's encryption decrements the hop limit of a transit packet.
-  const bool is_transit = tunnel.settings.is_transit(info.destination);
-  if (!is_transit) decrement_hop_limit(bytes);
-  RETURN_IF_ERROR(delivery_.commit_packet(tunnel, info, is_transit));
+  if (!route.is_transit) decrement_hop_limit(bytes);
+  deliver_packet(inner_packet, route);
   count_packet(tunnel, bytes.size());
   return bytes.size();
 }
@@ -119,7 +130,7 @@ std::optional<PacketResult> DecryptionStage::handle_inside_packet(HostedTunnel& 
 
 std::optional<PacketResult> DecryptionStage::enforce_limits(HostedTunnel& tunnel,
                                                             const esp::InnerPacket& packet) {
-  if (get_hop_limit(packet.bytes) <= 1) {
+  if (!can_decrement_hop_limit(packet.bytes)) {
     send_error_to_peer(tunnel, {IcmpErrorKind::hop_limit_exceeded}, packet);
     return make_unexpected(DropReason::hop_limit_exceeded);
   }
@@ -132,7 +143,8 @@ std::optional<PacketResult> DecryptionStage::enforce_limits(HostedTunnel& tunnel
     return make_unexpected(DropReason::above_tunnel_mtu);
   }
 
-  // The packet lies in the space of the next delivery, so all fragments are made before the first.
+  // The packet may lie in the space of the next delivery, so all fragments are made before the
+  // first.
   if (!tunnel.settings.is_transit(packet.info.destination)) decrement_hop_limit(packet.bytes);
   fragments_.clear_packets();
   fragment_ipv4_packet(packet.bytes, packet.info, mtu,
@@ -171,11 +183,6 @@ std::optional<DecryptionStage::Reply> DecryptionStage::pop_committed_reply() {
   Reply reply = std::move(replies_.front());
   replies_.pop_front();
   return reply;
-}
-
-void DecryptionStage::count_packet(HostedTunnel& tunnel, std::size_t size) {
-  context_.counters.inbound.count_packet(size);
-  tunnel.traffic.inbound.count_packet(size);
 }
 
 }  // namespace ipsecgw

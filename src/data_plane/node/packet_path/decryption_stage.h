@@ -11,6 +11,8 @@ namespace ipsecgw {
 class DecryptionStage {
  public:
   using ResultHandler = absl::FunctionRef<void(HostedTunnel&, const Packet&, const PacketResult&)>;
+  using DeliveryHandler =
+      absl::FunctionRef<void(const esp::InnerPacket&, const DeliveryStage::Route&)>;
 
   // An ICMP message to the peer. It waits for the mark of its cause, as a delivery does, or the
   // next owner could answer a replay of that packet.
@@ -32,6 +34,23 @@ class DecryptionStage {
   // Requires that the context's CBC jobs have run.
   void finish_deferred_packets(ResultHandler handle_result);
   [[nodiscard]] std::optional<Reply> pop_committed_reply();
+
+  // The steps that the fast path shares. checked_packet is the result of the SA's checks. If it is
+  // to be delivered whole, it is changed in place and passed to deliver_packet.
+  [[nodiscard]] PacketResult forward_packet(HostedTunnel& tunnel, const InstalledSa& sa,
+                                            Packet& packet,
+                                            Expected<esp::InnerPacket, DropReason> checked_packet,
+                                            DeliveryHandler deliver_packet);
+  [[nodiscard, gnu::always_inline]] Expected<void, DropReason> check_peak_rates(
+      HostedTunnel& tunnel, Packet& packet, ByteSpan inner_packet) const {
+    packet.is_expedited = is_expedited_forwarding(get_ds_field(inner_packet));
+    return context_.enforcer.check_peak_rates(
+        tunnel.meters, {proto::TRAFFIC_CLASS_FROM_PEER, packet.is_expedited, inner_packet.size()});
+  }
+  void count_packet(HostedTunnel& tunnel, std::size_t size) const {
+    context_.counters.inbound.count_packet(size);
+    tunnel.traffic.inbound.count_packet(size);
+  }
 
  private:
   struct DeferredPacket {
@@ -57,7 +76,6 @@ class DecryptionStage {
   bool send_error_to_peer(HostedTunnel& tunnel, const IcmpError& error,
                           const esp::InnerPacket& cause);
   void queue_reply(HostedTunnel& tunnel, ByteSpan reply);
-  void count_packet(HostedTunnel& tunnel, std::size_t size);
 
   StageContext& context_;
   DeliveryStage& delivery_;

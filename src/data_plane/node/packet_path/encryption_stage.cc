@@ -7,12 +7,12 @@
 
 namespace ipsecgw {
 
-PacketResult EncryptionStage::encrypt_packet(HostedTunnel& tunnel, const Packet& packet) {
-  if (egress_switches_.is_switching(tunnel)) return context_.hold_packet(tunnel, packet);
-  ASSIGN_OR_RETURN(const IpPacketInfo& info, parse_ip_packet(packet.bytes));
+Expected<InstalledSa*, DropReason> EncryptionStage::select_sa(const HostedTunnel& tunnel,
+                                                              ByteSpan packet,
+                                                              const IpPacketInfo& info) {
   InstalledSa* sa = tunnel.sas.find_outbound_sa(info);
   if (sa == nullptr) [[unlikely]] {
-    const auto reply = parse_reversed_quote(packet.bytes, info);
+    const auto reply = parse_reversed_quote(packet, info);
     if (reply) sa = tunnel.sas.find_outbound_sa(*reply);
   }
   if (sa == nullptr) {
@@ -23,14 +23,21 @@ PacketResult EncryptionStage::encrypt_packet(HostedTunnel& tunnel, const Packet&
     return make_unexpected(DropReason::selector_mismatch);
   }
   if (tunnel.settings.has_selectors) [[unlikely]] {
-    const auto reply = parse_reversed_quote(packet.bytes, info);
+    const auto reply = parse_reversed_quote(packet, info);
     if (tunnel.settings.is_excluded(reply ? reply->source : info.source)) {
       return make_unexpected(DropReason::selector_mismatch);
     }
   }
+  return sa;
+}
+
+PacketResult EncryptionStage::encrypt_packet(HostedTunnel& tunnel, const Packet& packet) {
+  if (egress_switches_.is_switching(tunnel)) return context_.hold_packet(tunnel, packet);
+  ASSIGN_OR_RETURN(const IpPacketInfo& info, parse_ip_packet(packet.bytes));
+  ASSIGN_OR_RETURN(InstalledSa* const sa, select_sa(tunnel, packet.bytes, info));
   const ByteSpan bytes = packet.bytes.first(info.total_size);
-  if (get_hop_limit(bytes) <= 1 || bytes.size() > context_.path_mtus.get_outbound_mtu(tunnel, *sa))
-      [[unlikely]] {
+  if (!can_decrement_hop_limit(bytes) ||
+      bytes.size() > context_.path_mtus.get_outbound_mtu(tunnel, *sa)) [[unlikely]] {
     if (const auto result = enforce_limits(tunnel, *sa, packet, info)) return *result;
   }
   const OutboundState state = sa->prepare_outbound(context_.ledger);
@@ -42,27 +49,32 @@ PacketResult EncryptionStage::encrypt_packet(HostedTunnel& tunnel, const Packet&
   return context_.hold_packet(tunnel, packet);
 }
 
+Expected<MutableByteSpan, DropReason> EncryptionStage::copy_to_output(const HostedTunnel& tunnel,
+                                                                      InstalledSa& sa,
+                                                                      ByteSpan packet) {
+  const std::size_t esp_size = sa.get_esp_size(packet.size());
+  OutputHeader header = make_esp_header(tunnel, sa.select_destination(esp_size));
+  header.ds_field = get_ds_field(packet);
+  header.allows_fragmentation = allows_outer_fragmentation(packet);
+  const auto output = context_.output.reserve_datagram(header, esp_size);
+  if (output) copy_bytes(packet, output->subspan(sa.get_payload_offset()));
+  return output;
+}
+
+void EncryptionStage::clamp_mss(HostedTunnel& tunnel, const InstalledSa& sa, MutableByteSpan packet,
+                                const IpPacketInfo& info) const {
+  clamp_tcp_mss(packet, info, context_.path_mtus.get_tcp_mtu(tunnel, sa, info.source));
+}
+
 PacketResult EncryptionStage::send_packet(HostedTunnel& tunnel, InstalledSa& sa, ByteSpan packet,
                                           const IpPacketInfo& info) {
-  const std::size_t esp_size = sa.get_esp_size(packet.size());
-  const OutputHeader header{.egress = tunnel.egress.get_egress(),
-                            .destination = sa.select_destination(esp_size),
-                            .ds_field = get_ds_field(packet),
-                            .allows_fragmentation = allows_outer_fragmentation(packet),
-                            .path_mtu = tunnel.path_mtu.get_value()};
-  ASSIGN_OR_RETURN(const MutableByteSpan output,
-                   context_.output.reserve_datagram(header, esp_size));
+  ASSIGN_OR_RETURN(const MutableByteSpan output, copy_to_output(tunnel, sa, packet));
   const MutableByteSpan plaintext = output.subspan(sa.get_payload_offset(), packet.size());
-  copy_bytes(packet, plaintext);
   decrement_hop_limit(plaintext);
-  if (is_tcp_syn(packet, info)) [[unlikely]] {
-    clamp_tcp_mss(plaintext, info, context_.path_mtus.get_tcp_mtu(tunnel, sa, info.source));
-  }
+  if (is_tcp_syn(packet, info)) [[unlikely]]
+    clamp_mss(tunnel, sa, plaintext, info);
   sa.encrypt_packet(plaintext, output, context_.cbc_jobs);
-  tunnel.peer.record_sent_packet(!header.allows_fragmentation &&
-                                 esp_size > PathMtuProber::max_safe_esp_size);
-  context_.counters.outbound.count_packet(packet.size());
-  tunnel.traffic.outbound.count_packet(packet.size());
+  count_packet(tunnel, packet, output.size());
   return packet.size();
 }
 
@@ -84,7 +96,7 @@ std::optional<PacketResult> EncryptionStage::enforce_limits(HostedTunnel& tunnel
     }
     return make_unexpected(reason);
   };
-  if (get_hop_limit(bytes) <= 1) {
+  if (!can_decrement_hop_limit(bytes)) {
     return reject_packet({IcmpErrorKind::hop_limit_exceeded}, DropReason::hop_limit_exceeded);
   }
   const std::size_t mtu = get_effective_mtu(info, context_.path_mtus.get_outbound_mtu(tunnel, sa));

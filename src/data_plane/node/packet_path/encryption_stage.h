@@ -6,6 +6,14 @@
 
 namespace ipsecgw {
 
+// Has none of the fields that depend on the inner packet.
+[[nodiscard]] inline OutputHeader make_esp_header(const HostedTunnel& tunnel,
+                                                  const Endpoint& destination) {
+  return {.egress = tunnel.egress.get_egress(),
+          .destination = destination,
+          .path_mtu = tunnel.path_mtu.get_value()};
+}
+
 // Turns tenant packets into ESP: selectors, hop limit and MTU, a sequence number below the
 // committed limit, and the cipher, which writes to the output's memory.
 class EncryptionStage {
@@ -18,6 +26,25 @@ class EncryptionStage {
   [[nodiscard]] PacketResult encrypt_packet(HostedTunnel& tunnel, const Packet& packet);
   // Sends a packet that the worker has made, or counts its drop.
   void encrypt_generated_packet(HostedTunnel& tunnel, ByteSpan packet);
+
+  // The steps that the fast path shares. packet is what info describes, and may end with padding
+  // only in the first.
+  [[nodiscard]] static Expected<InstalledSa*, DropReason> select_sa(const HostedTunnel& tunnel,
+                                                                    ByteSpan packet,
+                                                                    const IpPacketInfo& info);
+  // Returns a datagram of the output for the ESP packet, with packet at the payload's offset.
+  [[nodiscard]] Expected<MutableByteSpan, DropReason> copy_to_output(const HostedTunnel& tunnel,
+                                                                     InstalledSa& sa,
+                                                                     ByteSpan packet);
+  // Requires is_tcp_syn().
+  void clamp_mss(HostedTunnel& tunnel, const InstalledSa& sa, MutableByteSpan packet,
+                 const IpPacketInfo& info) const;
+  void count_packet(HostedTunnel& tunnel, ByteSpan packet, std::size_t esp_size) const {
+    tunnel.peer.record_sent_packet(!allows_outer_fragmentation(packet) &&
+                                   esp_size > PathMtuProber::max_safe_esp_size);
+    context_.counters.outbound.count_packet(packet.size());
+    tunnel.traffic.outbound.count_packet(packet.size());
+  }
 
   // Returns a tunnel whose packets were held for sequence numbers that have now committed.
   [[nodiscard]] std::optional<TunnelIndex> pop_unblocked_tunnel() {

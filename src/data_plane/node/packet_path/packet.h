@@ -4,18 +4,23 @@
 #include "shared/common/address.h"
 #include "shared/common/identifiers.h"
 #include "shared/common/time.h"
+#include "shared/packet/frame_port.h"
 
 namespace ipsecgw {
 
 // The largest ESP or tenant packet that a worker processes. It is above a jumbo frame.
 inline constexpr std::size_t max_worker_packet_size = 16'128;
 
+inline constexpr std::size_t max_packet_prefetch_size = 1500;
+
 // A packet that has reached a worker, by either data path.
 struct Packet {
   // From the SPI on if is_esp. Otherwise a tenant's IP packet with complete checksums.
   ByteSpan bytes;
+  // As in ReceivedDatagram. If set, bytes are writable. Only the fast path uses it.
+  FrameBuffer** buffer_handle = nullptr;
   FrontendId ingress{};
-  TimePoint arrival_time;        // Set by its admission.
+  TimePoint arrival_time;        // Set by the PacketPath.
   TunnelIndex tunnel_index = 0;  // For ESP, the classification takes it from the SPI.
   Vni vni = 0;                   // Of a tenant packet.
   NetworkUid network_uid = 0;    // According to its ingress.

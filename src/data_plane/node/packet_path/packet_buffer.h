@@ -28,8 +28,7 @@ class PacketBuffer {
 
   // Appends and returns an entry whose bytes are the first size bytes of the reserved space.
   Entry& commit_packet(std::size_t size) {
-    Entry& entry = entries_.emplace_back();
-    entry.bytes = free_space_.first(size);
+    Entry& entry = add_packet(free_space_.first(size));
     skip_bytes(size);
     return entry;
   }
@@ -37,6 +36,18 @@ class PacketBuffer {
   void skip_bytes(std::size_t size) {
     free_space_ = free_space_.subspan(size);
     used_size_ += size;
+  }
+  // Returns uninitialized bytes that belong to no entry yet.
+  [[nodiscard]] MutableByteSpan allocate_bytes(std::size_t size) {
+    const MutableByteSpan bytes = reserve_packet(size);
+    skip_bytes(size);
+    return bytes;
+  }
+  // Appends and returns an entry for a part of an allocation.
+  Entry& add_packet(MutableByteSpan bytes) {
+    Entry& entry = entries_.emplace_back();
+    entry.bytes = bytes;
+    return entry;
   }
   // A reservation of up to this size directly follows the last packet.
   [[nodiscard]] std::size_t get_contiguous_size() const {

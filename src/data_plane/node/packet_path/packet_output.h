@@ -5,7 +5,7 @@
 
 #include "data_plane/node/packet_path/packet.h"
 #include "shared/packet/drop_reason.h"
-#include "shared/packet/edge_output.h"
+#include "shared/packet/frame_template.h"
 
 namespace ipsecgw {
 
@@ -45,7 +45,7 @@ struct OutputBarrier {
   bool follows_transit = false;  // It also waits until the front end has steered those packets.
 };
 
-// Whatever is written for one egress leaves in order. Only flush_output() sends.
+// Whatever is written for one egress leaves in order. flush_output() sends what has not left.
 class PacketOutput {
  public:
   struct FlushResult {
@@ -62,6 +62,10 @@ class PacketOutput {
   [[nodiscard]] virtual Expected<void, DropReason> queue_datagram(const OutputHeader& header,
                                                                   MutableByteSpan payload,
                                                                   bool has_headroom) = 0;
+  // Returns null if the output takes only datagrams.
+  [[nodiscard]] virtual FramePort* get_frame_port() { return nullptr; }
+  // Returns a template for the frame port, which carries nothing if header needs datagrams.
+  [[nodiscard]] virtual FrameTemplate make_template(const OutputHeader& /*header*/) { return {}; }
   // Returns false if egress is gone, in which case barrier will not complete.
   virtual bool write_barrier(const Egress& egress, const OutputBarrier& barrier) = 0;
   // Has frontend steer packet again.

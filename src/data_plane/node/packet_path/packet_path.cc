@@ -8,7 +8,6 @@ namespace {
 // A packet takes about as long as a load from memory, and the keys of more packets than this would
 // exceed the number of cache misses that a core keeps in flight.
 constexpr std::size_t prefetch_distance = 2;
-constexpr std::size_t max_prefetch_size = 1500;
 
 bool is_same_run(const Packet& previous_packet, const Packet& packet) {
   return packet.tunnel_index == previous_packet.tunnel_index &&
@@ -26,39 +25,6 @@ void prefetch_sa(const HostedTunnel& tunnel, const Packet& packet) {
   }
 }
 
-std::uint8_t get_visible_ds_field(const Packet& packet) {
-  if (packet.is_esp) return packet.outer_ds_field;
-  return packet.bytes.size() < ipv4_header_size ? 0 : get_ds_field(packet.bytes);
-}
-
-// If the front end or this worker is out of date, the tunnel's index, its SPIs and its VNI may all
-// belong to another tenant by now. Such a packet must not appear in the tunnel's totals or budgets.
-Expected<void, DropReason> check_network(const HostedTunnel& tunnel, const Packet& packet) {
-  if (packet.network_uid != tunnel.settings.network_uid ||
-      (!packet.is_esp && packet.vni != tunnel.settings.vni)) {
-    return make_unexpected(DropReason::vni_mismatch);
-  }
-  if (packet.is_esp) return {};
-  if (packet.is_steered && !tunnel.settings.routes.has_vtep(packet.source.address)) {
-    return make_unexpected(DropReason::unknown_vtep);
-  }
-  return {};
-}
-
-// Returns whether an inbound packet that is dropped for reason could be sent without the keys.
-bool is_unauthenticated(DropReason reason) {
-  return reason == DropReason::authentication_failed || reason == DropReason::replayed ||
-         reason == DropReason::unknown_spi || reason == DropReason::malformed_esp;
-}
-
-// Returns whether an inbound packet that is dropped for reason has proved to be the peer's.
-bool is_authenticated(DropReason reason) {
-  return reason == DropReason::selector_mismatch || reason == DropReason::no_route ||
-         reason == DropReason::dummy_packet || reason == DropReason::malformed_ip_packet ||
-         reason == DropReason::above_tunnel_mtu || reason == DropReason::hop_limit_exceeded ||
-         reason == DropReason::congestion_without_ecn;
-}
-
 }  // namespace
 
 PacketPath::~PacketPath() {
@@ -69,12 +35,49 @@ PacketPath::~PacketPath() {
 void PacketPath::process_packets(std::span<Packet> packets, TimePoint current_time) {
   context_.current_time = current_time;
   context_.path_mtus.advance_time(current_time);
-  classify_packets(packets);
+  records_.update_generation();
+  while (!packets.empty()) {
+    const std::span vector = packets.first(std::min(packets.size(), max_vector_size));
+    packets = packets.subspan(vector.size());
+    if (uses_fast_path_) {
+      run_fast_path(vector);
+    } else {
+      for (Packet& packet : vector) {
+        packet.arrival_time = enforcer_.take_arrival_time();
+        exceptions_.push_back(&packet);
+      }
+    }
+    run_stages();
+    finish_cbc_packets();
+  }
+}
+
+void PacketPath::run_fast_path(std::span<Packet> packets) {
+  std::array<VectorEntry, max_vector_size> inbound;
+  std::array<VectorEntry, max_vector_size> outbound;
+  std::size_t inbound_count = 0;
+  std::size_t outbound_count = 0;
+  // The direction is unpredictable, so this loop has no branch.
+  for (Packet& packet : packets) {
+    packet.arrival_time = enforcer_.take_arrival_time();
+    inbound[inbound_count].packet = outbound[outbound_count].packet = &packet;
+    inbound_count += packet.is_esp ? 1 : 0;
+    outbound_count += packet.is_esp ? 0 : 1;
+  }
+  fast_decryption_.process_packets(std::span(inbound).first(inbound_count), exceptions_);
+  run_stages();
+  fast_encryption_.process_packets(std::span(outbound).first(outbound_count), exceptions_);
+}
+
+void PacketPath::run_stages() {
+  if (exceptions_.empty()) return;
+  classify_packets();
+  exceptions_.clear();
   // Each step loads one packet's tunnel, an earlier one's SA, and processes a still earlier one.
   for (std::size_t step = 0; step < batch_.size() + 2 * prefetch_distance; ++step) {
     if (step < batch_.size() && batch_[step].starts_run) batch_[step].tunnel->prefetch_state();
     if (const std::size_t index = step - prefetch_distance; index < batch_.size()) {
-      prefetch_bytes(batch_[index].packet->bytes, max_prefetch_size);
+      prefetch_bytes(batch_[index].packet->bytes, max_packet_prefetch_size);
       if (batch_[index].starts_run) prefetch_sa(*batch_[index].tunnel, *batch_[index].packet);
     }
     if (step < 2 * prefetch_distance) continue;
@@ -82,11 +85,11 @@ void PacketPath::process_packets(std::span<Packet> packets, TimePoint current_ti
     admit_packet(*tunnel, *packet);
     if (decryption_.is_full()) finish_cbc_packets();
   }
-  finish_cbc_packets();
 }
 
-void PacketPath::classify_packets(std::span<Packet> packets) {
-  for (std::optional<TunnelIndex> previous_index; Packet & packet : packets) {
+void PacketPath::classify_packets() {
+  for (std::optional<TunnelIndex> previous_index; Packet* const exception : exceptions_) {
+    Packet& packet = *exception;
     const std::optional<esp::Header> header = esp::parse_header(packet.bytes);
     if (packet.is_esp && header) packet.tunnel_index = get_tunnel_index(header->spi);
     if (std::exchange(previous_index, packet.tunnel_index) != packet.tunnel_index) {
@@ -94,7 +97,8 @@ void PacketPath::classify_packets(std::span<Packet> packets) {
     }
   }
   batch_.clear();
-  for (Packet& packet : packets) {
+  for (Packet* const exception : exceptions_) {
+    Packet& packet = *exception;
     if (packet.is_esp && packet.bytes.size() < esp::Header::size) {
       context_.counters.drops.count_drop(DropReason::malformed_esp);
     } else if (!batch_.empty() && is_same_run(*batch_.back().packet, packet)) {
@@ -108,27 +112,18 @@ void PacketPath::classify_packets(std::span<Packet> packets) {
 }
 
 void PacketPath::admit_packet(HostedTunnel& tunnel, Packet& packet) {
-  const auto check = check_network(tunnel, packet);
-  if (!check) return context_.counters.drops.count_drop(check.error());
-  packet.is_expedited = is_expedited_forwarding(get_visible_ds_field(packet));
-  const MeteredPacket metered_packet = to_metered_packet(tunnel, packet);
-  if (enforcer_.is_overloaded()) [[unlikely]] {
-    // Only its decryption shows whether ESP is a transit packet.
-    const bool may_use_egress =
-        context_.output.is_relay() || (packet.is_esp && tunnel.settings.allows_transit);
-    const auto egress = may_use_egress ? tunnel.egress.select_frontend() : std::nullopt;
-    enforcer_.set_packet_path(tunnel.meters.classes[metered_packet.traffic_class],
-                              packet.is_steered ? FrontendId{} : packet.ingress,
-                              egress.value_or(FrontendId{}));
+  if (!is_of_network(packet, tunnel.settings.network_uid, tunnel.settings.vni)) {
+    return context_.counters.drops.count_drop(DropReason::vni_mismatch);
   }
-  const auto admission = enforcer_.admit_packet(tunnel.meters, metered_packet);
-  if (!admission) return context_.count_drop(tunnel, admission.error());
-  packet.arrival_time = enforcer_.get_arrival_time();
+  if (!packet.is_esp && !is_from_vtep(tunnel, packet)) {
+    return context_.counters.drops.count_drop(DropReason::unknown_vtep);
+  }
+  if (!accounting_.admit_packet(tunnel, packet)) return;
   if (context_.queues.has_backlog(tunnel.index)) [[unlikely]] {
     context_.queues.append_to_backlog(tunnel.index, packet);
-    return charge_result(tunnel, packet, StageContext::get_waiting_result(packet));
+    return accounting_.charge_result(tunnel, packet, StageContext::get_waiting_result(packet));
   }
-  charge_result(tunnel, packet, dispatch_packet(tunnel, packet));
+  accounting_.charge_result(tunnel, packet, dispatch_packet(tunnel, packet));
 }
 
 // A tenant packet was charged when it arrived. ESP is charged now that it can be authenticated.
@@ -137,7 +132,7 @@ void PacketPath::readmit_packets(TunnelIndex index, std::span<const Packet> pack
   for (Packet packet : packets) {
     const PacketResult result = dispatch_packet(tunnel, packet);
     if (packet.is_esp) {
-      charge_result(tunnel, packet, result);
+      accounting_.charge_result(tunnel, packet, result);
     } else if (!result) {
       context_.count_drop(tunnel, result.error());
     }
@@ -176,30 +171,18 @@ PacketResult PacketPath::return_late_packet(const HostedTunnel& tunnel, const Pa
   return 0;
 }
 
-void PacketPath::charge_result(HostedTunnel& tunnel, const Packet& packet,
-                               const PacketResult& result) {
-  MeteredPacket metered_packet = to_metered_packet(tunnel, packet);
-  if (!result) [[unlikely]] {
-    context_.count_drop(tunnel, result.error());
-    if (is_unauthenticated(result.error())) {
-      return enforcer_.charge_failure(tunnel.meters, metered_packet.traffic_class,
-                                      metered_packet.size);
-    }
-    // A flood that the tunnel's own ends cause is charged although it is not delivered. ESP that
-    // was dropped before its decryption is not known to be theirs.
-    if (packet.is_esp && !is_authenticated(result.error())) return;
-  }
-  metered_packet.size = result.value_or(metered_packet.size);
-  if (metered_packet.size != 0) {
-    enforcer_.charge_packet(tunnel.meters, metered_packet, packet.arrival_time);
-  }
+PacketOutput::FlushResult PacketPath::flush_output() {
+  PacketOutput::FlushResult result = delivery_.flush_output();
+  fast_encryption_.free_copies();
+  return result;
 }
 
 void PacketPath::finish_cbc_packets() {
   if (context_.cbc_jobs.empty()) return;
   CbcHmacKey::run_jobs(context_.cbc_jobs);
   context_.cbc_jobs.clear();
-  decryption_.finish_deferred_packets(std::bind_front(&PacketPath::charge_result, this));
+  decryption_.finish_deferred_packets(
+      std::bind_front(&PacketAccounting::charge_result, &accounting_));
 }
 
 void PacketPath::resume_packets(TunnelIndex index) {

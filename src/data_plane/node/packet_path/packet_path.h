@@ -1,5 +1,7 @@
 // The packet path of one worker. It takes no lock, allocates nothing per packet, and knows neither
-// data path. A batch passes these stages:
+// data path. Most packets take the fast path (FastDecryption and FastEncryption), which makes
+// passes over a vector of packets and works in their buffers. It leaves to these stages the packets
+// that must wait, return, be fragmented or be rejected, and those of AES-CBC:
 //
 //                                          +-> DecryptionStage -> DeliveryStage -+
 //   classify -> admit -> dispatch ---------+                                     +-> PacketOutput
@@ -15,10 +17,9 @@
 // fragments or rejects what exceeds the tunnel's MTU.
 #pragma once
 
-#include "data_plane/node/packet_path/decryption_stage.h"
-#include "data_plane/node/packet_path/encryption_stage.h"
-#include "data_plane/node/tunnel_table.h"
-#include "data_plane/rate_control/rate_enforcer.h"
+#include "data_plane/node/node_options.h"
+#include "data_plane/node/packet_path/fast_decryption.h"
+#include "data_plane/node/packet_path/fast_encryption.h"
 
 namespace ipsecgw {
 
@@ -26,16 +27,17 @@ class PacketPath {
  public:
   // Every reference must outlive this object.
   PacketPath(TunnelTable& tunnels, LedgerReplicator& ledger, PacketOutput& output,
-             RateEnforcer& enforcer, WorkerCounters& counters, std::size_t underlay_mtu)
+             RateEnforcer& enforcer, WorkerCounters& counters, const NodeOptions& options)
       : tunnels_(tunnels),
         enforcer_(enforcer),
-        context_{ledger, output, enforcer, counters, PathMtuTable(underlay_mtu)} {}
+        uses_fast_path_(options.uses_fast_path),
+        context_{ledger, output, enforcer, counters, PathMtuTable(options.underlay_mtu)} {}
   PacketPath(const PacketPath&) = delete;
   PacketPath& operator=(const PacketPath&) = delete;
   // Counts the packets that still wait as dropped.
   ~PacketPath();
 
-  // Keeps no reference to packets or their bytes.
+  // Keeps no reference to packets or their bytes, but may take their buffers.
   void process_packets(std::span<Packet> packets, TimePoint current_time);
   // Returns the acquiring tunnels whose first packet has arrived since the last call.
   [[nodiscard]] std::vector<TunnelIndex> take_paused_tunnels() {
@@ -48,7 +50,7 @@ class PacketPath {
   // further packet is processed, or that packet could overtake them.
   void handle_commit();
   // Sends all output but the plaintext whose marks have yet to commit.
-  [[nodiscard]] PacketOutput::FlushResult flush_output() { return delivery_.flush_output(); }
+  [[nodiscard]] PacketOutput::FlushResult flush_output();
   // A barrier with egress_switch_epoch has completed.
   void finish_egress_switch(TunnelIndex index);
   // Call it in each iteration, and by get_deadline(), which may be in the past.
@@ -72,23 +74,30 @@ class PacketPath {
     bool starts_run;  // The previous packet has another tunnel or direction.
   };
 
-  void classify_packets(std::span<Packet> packets);
+  void run_fast_path(std::span<Packet> packets);
+  void run_stages();
+  void classify_packets();
   void admit_packet(HostedTunnel& tunnel, Packet& packet);
   void readmit_packets(TunnelIndex index, std::span<const Packet> packets);
   [[nodiscard]] PacketResult dispatch_packet(HostedTunnel& tunnel, Packet& packet);
   [[nodiscard]] PacketResult pause_packet(HostedTunnel& tunnel, const Packet& packet);
   [[nodiscard]] PacketResult return_late_packet(const HostedTunnel& tunnel, const Packet& packet);
-  void charge_result(HostedTunnel& tunnel, const Packet& packet, const PacketResult& result);
   void finish_cbc_packets();
   void resume_unless_acquiring(TunnelIndex index);
 
   TunnelTable& tunnels_;
   RateEnforcer& enforcer_;
+  const bool uses_fast_path_;
   StageContext context_;
+  PacketAccounting accounting_{context_, enforcer_};
   EgressSwitches egress_switches_{context_.output};
   DeliveryStage delivery_{context_};
   EncryptionStage encryption_{context_, delivery_, egress_switches_};
   DecryptionStage decryption_{context_, delivery_};
+  RecordCache records_{tunnels_, context_, egress_switches_};
+  FastDecryption fast_decryption_{context_, records_, accounting_, decryption_, delivery_};
+  FastEncryption fast_encryption_{context_, records_, accounting_, encryption_};
+  std::vector<Packet*> exceptions_;  // The input of the stages.
   std::vector<ClassifiedPacket> batch_;
   std::vector<TunnelIndex> paused_tunnels_;
 };

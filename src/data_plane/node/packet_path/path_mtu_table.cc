@@ -55,7 +55,7 @@ std::size_t PathMtuTable::get_inbound_mtu(const HostedTunnel& tunnel, const IpAd
   const NextHop* next_hop =
       settings.is_transit(host) ? nullptr : settings.routes.find_next_hop(host);
   if (next_hop == nullptr) return settings.mtus.inbound;
-  return std::min<std::size_t>(settings.mtus.inbound, get_vtep_mtu(*next_hop));
+  return get_inbound_mtu(tunnel, *next_hop);
 }
 
 void PathMtuTable::refresh_tunnel(HostedTunnel& tunnel) const {

@@ -20,6 +20,8 @@ class PathMtuTable {
   void advance_time(TimePoint current_time);
   // payload is that of a front end's probe response.
   void add_reports(ByteSpan payload);
+  // Changes with the reports.
+  [[nodiscard]] std::uint32_t get_version() const { return version_; }
 
   // Returns the size of the largest inner packet that tunnel sends whole on sa.
   [[nodiscard]] std::size_t get_outbound_mtu(HostedTunnel& tunnel, const InstalledSa& sa) const {
@@ -33,6 +35,10 @@ class PathMtuTable {
   // The same for packets from tunnel to host, which is in its network.
   [[nodiscard]] std::size_t get_inbound_mtu(const HostedTunnel& tunnel,
                                             const IpAddress& host) const;
+  [[nodiscard]] std::size_t get_inbound_mtu(const HostedTunnel& tunnel,
+                                            const NextHop& next_hop) const {
+    return std::min<std::size_t>(tunnel.settings.mtus.inbound, get_vtep_mtu(next_hop));
+  }
   // If false, get_inbound_mtu() is at least packet_size for every host. It needs no route lookup.
   [[nodiscard]] bool may_exceed_inbound_mtu(const HostedTunnel& tunnel,
                                             std::size_t packet_size) const {

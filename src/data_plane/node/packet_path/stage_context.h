@@ -14,15 +14,9 @@ namespace ipsecgw {
 // The inner size for which the tunnel is charged. It is 0 for ESP that is not authenticated yet.
 using PacketResult = Expected<std::size_t, DropReason>;
 
-[[nodiscard]] inline MeteredPacket to_metered_packet(const HostedTunnel& tunnel,
-                                                     const Packet& packet) {
-  proto::TrafficClass traffic_class = proto::TRAFFIC_CLASS_OUTBOUND;
-  if (packet.is_esp) {
-    traffic_class = packet.source.address == tunnel.sas.get_peer_address()
-                        ? proto::TRAFFIC_CLASS_FROM_PEER
-                        : proto::TRAFFIC_CLASS_FROM_OTHER_ADDRESS;
-  }
-  return {traffic_class, packet.is_expedited, packet.bytes.size()};
+// A relaying front end has checked the source of its tenant packets.
+[[nodiscard]] inline bool is_from_vtep(const HostedTunnel& tunnel, const Packet& packet) {
+  return !packet.is_steered || tunnel.settings.routes.has_vtep(packet.source.address);
 }
 
 // Describes an outbound packet that the worker has made.
@@ -68,6 +62,7 @@ struct StageContext {
   const RateEnforcer& enforcer;
   WorkerCounters& counters;
   PathMtuTable path_mtus;
+  FramePort* frame_port = output.get_frame_port();
   TunnelQueues queues;
   // AES-CBC and its HMAC are fast only on several packets at once.
   esp::JobBatch cbc_jobs;

@@ -52,6 +52,8 @@ void MemoryNode::add_thread(MemoryDatagramNetwork& network, RandomSource& random
       });
   if (config.edge_interface) {
     thread.edge_output = std::make_unique<MemoryEdgeOutput>(config.edge_interface);
+    // Some workers own their buffers, as with DPDK, and others read a kernel's ring.
+    thread.lends_buffers = (address.get_bytes().back() + index) % 2 != 0;
   }
   thread.host = std::make_unique<WorkerHost>(
       WorkerContext{index, options_, *thread.link_socket, *thread.ledger_socket, random,
@@ -60,8 +62,12 @@ void MemoryNode::add_thread(MemoryDatagramNetwork& network, RandomSource& random
 
 void MemoryNode::handle_link_datagrams(Thread& thread,
                                        std::span<const ReceivedDatagram> datagrams) {
-  thread.host->handle_link_datagrams(datagrams, loop_.get_time());
-  run_iteration(thread);
+  const auto receive_datagrams = [&](std::span<const ReceivedDatagram> batch) {
+    thread.host->handle_link_datagrams(batch, loop_.get_time());
+    run_iteration(thread);
+  };
+  if (!thread.lends_buffers) return receive_datagrams(datagrams);
+  thread.edge_output->lend_buffers(datagrams, receive_datagrams);
 }
 
 std::function<void(Task)> MemoryNode::bind_thread(Thread& thread) {

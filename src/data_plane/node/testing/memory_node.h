@@ -53,7 +53,8 @@ class MemoryNode {
     WorkerCounters counters;
     std::unique_ptr<DatagramOutput> link_socket;
     std::unique_ptr<DatagramOutput> ledger_socket;
-    std::unique_ptr<EdgeOutput> edge_output;
+    std::unique_ptr<MemoryEdgeOutput> edge_output;
+    bool lends_buffers = false;
     std::unique_ptr<WorkerHost> host;
     Timer timer;
     TimePoint deadline;
