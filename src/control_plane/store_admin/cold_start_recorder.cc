@@ -5,6 +5,7 @@
 #include "control_plane/store/unknown_vnis.h"
 #include "control_plane/store_admin/etcd_command.h"
 #include "control_plane/store_admin/key_range.h"
+#include "control_plane/store_admin/learner_join.h"
 #include "control_plane/store_admin/peer_probe.h"
 #include "control_plane/store_admin/repair_generation.h"
 #include "shared/common/process.h"
@@ -41,6 +42,9 @@ Expected<void> record_cold_start(const StoreConfig& config, std::uint32_t min_ge
                                            {"--listen-client-urls=" + format_store_url(endpoint)}));
        etcd.is_running(); std::this_thread::sleep_for(record_retry_interval)) {
     if (!write_cold_start(client, endpoint, min_generation)) continue;
+    // After an interrupted join. Otherwise no learner is promoted while this member leads, because
+    // a follower forwards that request to the leader's URL.
+    if (!set_peer_url(config, client, endpoint)) continue;
     std::this_thread::sleep_for(private_etcd_stop_delay);
     before_stop();
     return {};

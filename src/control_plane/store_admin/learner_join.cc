@@ -41,20 +41,6 @@ Expected<void> change_member(StoreClient& client, const Endpoint& endpoint,
   return {};
 }
 
-// Moves the local voter from the URL of its learner to its peer endpoint, unless it is there.
-Expected<void> set_peer_url(const StoreConfig& config, StoreClient& client,
-                            const Endpoint& quorum_member) {
-  ASSIGN_OR_RETURN(const auto list, client.call_method(quorum_member, etcd_methods::list_members));
-  for (const etcd::Member& member : list.members()) {
-    if (!member.is_learner() &&
-        member.peer_urls(0) == format_store_url(config.local_member.client_endpoint)) {
-      return change_member(client, quorum_member, etcd_methods::update_member, member.id(),
-                           config.local_member.peer_endpoint);
-    }
-  }
-  return {};
-}
-
 Expected<void> check_membership(const StoreConfig& config, const proto::StoreDisk& disk,
                                 const JoinSource& source, const etcd::MemberListResponse& list) {
   if (disk.cluster_id() != source.cluster_id &&
@@ -270,6 +256,19 @@ Expected<void> restore_damaged_records(const StoreConfig& config, StoreClient& c
 }
 
 }  // namespace
+
+Expected<void> set_peer_url(const StoreConfig& config, StoreClient& client,
+                            const Endpoint& quorum_member) {
+  ASSIGN_OR_RETURN(const auto list, client.call_method(quorum_member, etcd_methods::list_members));
+  for (const etcd::Member& member : list.members()) {
+    if (!member.is_learner() &&
+        member.peer_urls(0) == format_store_url(config.local_member.client_endpoint)) {
+      return change_member(client, quorum_member, etcd_methods::update_member, member.id(),
+                           config.local_member.peer_endpoint);
+    }
+  }
+  return {};
+}
 
 Expected<JoinSource> prepare_join(const StoreConfig& config, StoreClient& client,
                                   const proto::StoreDisk& disk, const Endpoint& quorum_member) {

@@ -21,6 +21,10 @@ struct JoinSource {
   bool discards_local_data = false;
 };
 
+// Moves the local voter from the URL of its learner to its peer endpoint, unless it is there.
+[[nodiscard]] Expected<void> set_peer_url(const StoreConfig& config, StoreClient& client,
+                                          const Endpoint& quorum_member);
+
 // Makes sure that the leader's data is intact, and that etcd has no other learner. Fails with
 // failed_precondition or resource_exhausted if only the operator can make a join possible.
 [[nodiscard]] Expected<JoinSource> prepare_join(const StoreConfig& config, StoreClient& client,
