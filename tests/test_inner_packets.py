@@ -17,6 +17,7 @@ from harness.cluster import CLOUD_HOST
 from harness.process import TIMEOUT_SECONDS, wait_until
 from harness.routed_site import CLOUD_IPV6_HOST, WAN_SUBNET, RoutedSite
 from harness.scapy_endpoints import ScapyPeer, ScapyVtep, parse_ip_packet, reassemble_packet
+from harness.traffic_history import NAT_KEEPALIVE, NON_ESP_MARKER
 
 pytestmark = pytest.mark.interop
 
@@ -35,6 +36,15 @@ def make_header(source: str, destination: str, has_df: bool = True, hop_limit: i
     if ":" in source:
         return IPv6(src=source, dst=destination, hlim=hop_limit, tc=ds_field)
     return IP(src=source, dst=destination, flags="DF" * has_df, ttl=hop_limit, tos=ds_field)
+
+
+def peek_ds_field(receiver: socket.socket) -> int:
+    """Return that of the next ESP or VXLAN packet. Discard keepalives and IKE before it."""
+    while True:
+        start, [(_, _, ds_field)], _, _ = receiver.recvmsg(4, 64, socket.MSG_PEEK)
+        if start not in (NAT_KEEPALIVE, NON_ESP_MARKER):
+            return int(ds_field[0])
+        receiver.recv(1)
 
 
 class TunnelEnd(NamedTuple):
@@ -109,7 +119,6 @@ class Direction:
         sender, receiver = self._sender.outer_socket, self._receiver.outer_socket
         level, send_option, receive_option = DS_FIELD_OPTIONS[sender.family]
         receiver.setsockopt(level, receive_option, 1)
-        self.pass_packet(self.make_packet())  # Reads the queued keepalives.
         for inner_ecn, outer_ecn, expected_ecn in [
                 (NOT_ECT, CE, None), (NOT_ECT, ECT_1, NOT_ECT), (ECT_0, CE, CE),
                 (ECT_0, ECT_1, ECT_1), (ECT_1, ECT_0, ECT_1), (CE, NOT_ECT, CE)]:
@@ -117,8 +126,7 @@ class Direction:
             self._sender.endpoint.send_packet(
                 self.make_packet(ds_field=EXPEDITED_FORWARDING | inner_ecn))
             if expected_ecn is not None:
-                _, [(_, _, outer_ds_field)], _, _ = receiver.recvmsg(1, 64, socket.MSG_PEEK)
-                assert outer_ds_field[0] == expected_outer_dscp | expected_ecn
+                assert peek_ds_field(receiver) == expected_outer_dscp | expected_ecn
                 assert self._receiver.endpoint.receive_packet() == self.make_packet(
                     ds_field=EXPEDITED_FORWARDING | expected_ecn)
 

@@ -20,6 +20,7 @@ from harness.office import Office, OfficeSite
 from harness.process import TIMEOUT_SECONDS, run_command, wait_until
 from harness.routed_site import DEVICE_SUBNET, VTEP_SUBNET, WAN_SUBNET, RoutedSite
 from harness.scapy_endpoints import ScapyVtep, build_udp_packet, reassemble_packet
+from harness.timing import Timing
 from harness.traffic_history import NAT_KEEPALIVE
 
 pytestmark = pytest.mark.interop
@@ -119,9 +120,9 @@ class SmallMtuSite(RoutedSite):
         self.cluster.run_json("tunnel delete acme/office")
         self._tunnel = self.create_tunnel("acme/office")
 
-    def check_large_packet(self) -> None:
+    def check_large_packet(self, max_count: int = MAX_TRANSMISSION_COUNT) -> None:
         """Require its delivery or an ICMP error. The one that the router reports is lost."""
-        for _ in range(MAX_TRANSMISSION_COUNT):
+        for _ in range(max_count):
             self.vtep.send_packet(make_outbound_packet())
             readable = self._wait_for_packet()
             if self.vtep_socket in readable:
@@ -130,7 +131,7 @@ class SmallMtuSite(RoutedSite):
             if readable:
                 assert self.peer.receive_packet() == make_outbound_packet()
                 return
-        pytest.fail(f"{MAX_TRANSMISSION_COUNT} packets were lost without an ICMP error")
+        pytest.fail(f"{max_count} packets were lost without an ICMP error")
 
     def _wait_for_packet(self) -> list[socket.socket]:
         """Answer MTU probes for RETRANSMISSION_SECONDS, or until a socket has another packet."""
@@ -197,7 +198,8 @@ def test_packets_reach_a_vtep_on_a_path_without_icmp(tmp_path: Path, data_path: 
 
 @pytest.mark.parametrize("outer_version, uses_raw_esp", [(4, False), (4, True), (6, False)])
 def test_packet_with_df_is_not_lost_on_a_path_without_icmp(
-        tmp_path: Path, data_path: str, outer_version: int, uses_raw_esp: bool) -> None:
+        tmp_path: Path, data_path: str, outer_version: int, uses_raw_esp: bool,
+        timing: Timing) -> None:
     with contextlib.ExitStack() as resources:
         site = SmallMtuSite(tmp_path, resources, outer_version, data_path=data_path, raw_esp="on")
         site.outside.drop_outgoing_packets("ip protocol icmp")
@@ -209,7 +211,8 @@ def test_packet_with_df_is_not_lost_on_a_path_without_icmp(
         site.connect_peer(uses_raw_esp)
         site.check_round_trip()
 
-        site.check_large_packet()
+        timeout = timing.get_timeout(MAX_TRANSMISSION_COUNT * RETRANSMISSION_SECONDS)
+        site.check_large_packet(max_count=round(timeout / RETRANSMISSION_SECONDS))
 
 
 @pytest.mark.xfail(reason="without replies, every path gives the gateway the same input",

@@ -183,16 +183,18 @@ def start_without_store(cluster: Cluster) -> None:
     kill_processes(cluster, *STORE_MEMBERS)
 
 
-def fill_store(cluster: Cluster, byte_count: int) -> None:
-    """Add byte_count bytes of history to the store.
+def fill_store(cluster: Cluster, used_byte_count: int) -> None:
+    """Add history until a member uses used_byte_count bytes.
 
     A commit copies the latest values, and etcd counts their old pages as used until a later
     commit. The values shrink toward the end, so those pages stay a small part of the size.
     """
-    while byte_count > 0:
-        value_size = max(byte_count // 16, 20_000)
-        assert put_filler(cluster, value_size) == ""
-        byte_count -= value_size
+    def count_missing_bytes() -> int:
+        members = cluster.run_json("store status")["members"]
+        return used_byte_count - max(int(member["used_bytes"] or 0) for member in members)
+
+    while (missing_byte_count := count_missing_bytes()) > 0:
+        assert put_filler(cluster, max(missing_byte_count // 16, 20_000)) == ""
 
 
 def test_api_leaves_the_end_of_the_quota_to_tunnels(new_cluster: Cluster) -> None:
@@ -201,7 +203,7 @@ def test_api_leaves_the_end_of_the_quota_to_tunnels(new_cluster: Cluster) -> Non
     with serve_members(cluster, *STORE_MEMBERS, quota_bytes="20M", history_retention="1h"):
         wait_for_voters(cluster)
         with LoopbackSite(cluster) as site:
-            fill_store(cluster, 18_000_000)
+            fill_store(cluster, 18_300_000)
             names = (f"tenant-{index}" for index in itertools.count())
             wait_until(lambda: not cluster.try_command(f"tenant create {next(names)}"),
                        "the controller has read the store's size")
