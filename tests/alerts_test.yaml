@@ -4,6 +4,7 @@ tests:
   - interval: 1m
     input_series:
       - {series: ipsecgw_controller_is_scheduler, values: 1+0x10 0+0x10}
+      - {series: ipsecgw_controller_reaches_store, values: 1+0x10 0+0x10}
       - {series: ipsecgw_controller_shards, values: 256+0x10 200+0x10}
       - {series: 'etcd_server_has_leader{job="ipsecgw"}', values: 1+0x10 0+0x10}
       - {series: 'ipsecgw_controller_active_frontends{group="a"}', values: 2+0x10 0+0x10}
@@ -24,7 +25,7 @@ tests:
       - {eval_time: 10m, expr: 'ALERTS{alertstate="firing"}', exp_samples: []}
       - eval_time: 20m
         expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
-        exp_samples: [{labels: '{}', value: 15}]
+        exp_samples: [{labels: '{}', value: 16}]
   - name: 90% of the store's quota raises the warning without the critical alert
     interval: 1m
     input_series:

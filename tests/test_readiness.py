@@ -50,20 +50,23 @@ def test_restart_in_turn_stops_at_a_node_that_does_not_return(new_cluster: Clust
     assert get_status()["lost_nodes"] == []
 
 
-def test_controller_without_the_store_exports_no_lease(new_cluster: Cluster) -> None:
+def test_store_outage_is_reported_while_the_shards_keep_running(new_cluster: Cluster) -> None:
     new_cluster.run_json("cluster up")
     controllers = [process for process in new_cluster.list_processes().values()
                    if process["role"] == "controller"]
 
-    def sum_leases() -> list[float]:
+    def sum_gauges() -> list[float]:
         metrics = [scrape_metrics(process) for process in controllers]
         return [sum(values[f"ipsecgw_controller_{name}"] for values in metrics)
-                for name in ("shards", "is_scheduler")]
+                for name in ("shards", "is_scheduler", "reaches_store")]
 
     kill_processes(new_cluster, "store-1", "store-2")
-    wait_until(lambda: sum_leases() == [0, 0], "no controller exports a lease")
+    wait_until(lambda: sum_gauges() == [256, 0, 0], "only the shards run")
+    status = new_cluster.run_json("cluster show")
+    assert not status["is_ready"]
+    assert "tunnels still rekey and fail over, but changes" in status["unready_reasons"][0]
     new_cluster.run_json("cluster up")
-    wait_until(lambda: sum_leases() == [256, 1], "the controllers export every lease")
+    wait_until(lambda: sum_gauges() == [256, 1, len(controllers)], "the scheduler runs again")
 
 
 @pytest.mark.parametrize("lost_names", [("frontend-1", "frontend-2"), ("node-1",)],

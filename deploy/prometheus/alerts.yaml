@@ -7,19 +7,25 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: No controller runs the scheduler, so a failed node would not be replaced.
+          summary: No controller runs the scheduler, so changes are refused and no node can join.
       - alert: IpsecgwShardsWithoutController
         expr: sum(ipsecgw_controller_shards) < 256
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Some tunnels cannot connect, rekey or fail over. Run `ipsecgw cluster show`.
+          summary: Some tunnels cannot connect, rekey or get a new standby. Run `ipsecgw cluster show`.
       - alert: IpsecgwStoreWithoutQuorum
         expr: absent(etcd_server_has_leader{job="ipsecgw"} == 1)
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The store has no leader. Run `ipsecgw store status`.
+          summary: The store has no leader. Tunnels still rekey and fail over, but changes are refused. Restart no controller or node. Run `ipsecgw store status`.
+      - alert: IpsecgwControllerWithoutStore
+        expr: ipsecgw_controller_reaches_store == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The controller refuses changes and sign-ins, and its reads are stale. It could not start again now. Run `ipsecgw cluster show`.
       - alert: IpsecgwGroupWithoutFrontend
         expr: max by (group) (ipsecgw_controller_active_frontends) == 0
         for: 1m

@@ -41,7 +41,7 @@ Cluster::Cluster(const ClusterOptions& cluster_options)
   const auto create_controller = [this, failure_timeout](Process& process) {
     return std::make_unique<ControllerProgram>(
         process, network, store, sampler, master_key,
-        LeaseOptions{options.controller_count, failure_timeout});
+        RoleOptions{options.controller_count, failure_timeout});
   };
   const auto create_frontend = [this, failure_timeout](Process& process) {
     const DataPath data_path = sample_data_path();
@@ -119,9 +119,20 @@ ControllerProcess* Cluster::find_controller(const IncarnationId& incarnation) {
   return nullptr;
 }
 
-ControllerProcess* Cluster::find_lease_holder(std::uint32_t lease_index) {
-  const proto::LeaseRecord* lease = store.get_state().leases.find_record(lease_index);
+ControllerProcess* Cluster::find_scheduler() {
+  const proto::LeaseRecord* lease = store.get_state().leases.find_record(scheduler_lease_index);
   return lease == nullptr ? nullptr : find_controller(to_incarnation_id(lease->holder()));
+}
+
+ControllerProcess* Cluster::find_shard_holder(ShardIndex shard_index) {
+  ShardTable::Grant highest_grant;
+  for (const ControllerProcess& process : controllers) {
+    if (const ControllerProgram* program = process.get_program()) {
+      highest_grant =
+          std::max(highest_grant, program->get_state().shard_holders.get_grant(shard_index));
+    }
+  }
+  return find_controller(highest_grant.holder);
 }
 
 Process* Cluster::find_node(const proto::WorkerId& worker) const {

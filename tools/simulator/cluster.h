@@ -57,7 +57,8 @@ class Cluster {
   }
   // Each returns null if no process has that role now.
   [[nodiscard]] ControllerProcess* find_controller(const IncarnationId& incarnation);
-  [[nodiscard]] ControllerProcess* find_lease_holder(std::uint32_t lease_index);
+  [[nodiscard]] ControllerProcess* find_scheduler();
+  [[nodiscard]] ControllerProcess* find_shard_holder(ShardIndex shard_index);
   // Returns null if the store has no record of the worker's owner.
   [[nodiscard]] Process* find_node(const proto::WorkerId& worker) const;
 

@@ -63,7 +63,7 @@ TEST(ControllerIsolationTest, ControllerToWhichNoMemberConnectsHearsThemAndEvict
   simulation.run_for(3s);
   original.start_process();
   simulation.run_for(10s);
-  ASSERT_EQ(cluster.find_lease_holder(scheduler_lease_index), &added);
+  ASSERT_EQ(cluster.find_scheduler(), &added);
   node.crash_process();
   simulation.run_for(1s);
 

@@ -6,7 +6,7 @@ namespace ipsecgw::simulator {
 
 ControllerProgram::ControllerProgram(Process& process, Network& network, SimulatedStore& store,
                                      RandomSource& random, MasterKey& master_key,
-                                     const LeaseOptions& options)
+                                     const RoleOptions& options)
     : transport_(network.get_control_network().create_transport(
           process, {IncarnationId::generate(random), Role::controller, process.get_name(),
                     process.get_failure_domain()})),

@@ -12,13 +12,14 @@ class ControllerProgram {
  public:
   // Every reference must outlive this object.
   ControllerProgram(Process& process, Network& network, SimulatedStore& store, RandomSource& random,
-                    MasterKey& master_key, const LeaseOptions& options);
+                    MasterKey& master_key, const RoleOptions& options);
 
   [[nodiscard]] const IncarnationId& get_incarnation() const {
     return transport_->get_local_member().incarnation;
   }
   // Returns null until the store is loaded.
   [[nodiscard]] Controller* get_controller() { return controller_ ? &*controller_ : nullptr; }
+  [[nodiscard]] const ClusterState& get_state() const { return state_; }
 
  private:
   ClusterState state_;

@@ -101,7 +101,7 @@ Expected<void> check_node_memory(const Cluster& cluster) {
 }
 
 std::size_t count_reservations(Cluster& cluster) {
-  ControllerProgram& scheduler = *cluster.find_lease_holder(scheduler_lease_index)->get_program();
+  ControllerProgram& scheduler = *cluster.find_scheduler()->get_program();
   const std::vector<Metric> metrics = scheduler.get_controller()->collect_metrics();
   const auto metric = std::ranges::find(metrics, "ipsecgw_scheduler_reservations", &Metric::name);
   IPSECGW_CHECK(metric != metrics.end(), "the controller does not report its reservations");
@@ -129,9 +129,10 @@ Expected<void> check_membership(Cluster& cluster) {
     RETURN_IF_ERROR(check_condition(is_member && frontend.get_forwarder().is_ready(),
                                     "{} is not ready", process.get_name()));
   }
-  for (std::uint32_t index = 0; index <= scheduler_lease_index; ++index) {
-    RETURN_IF_ERROR(check_condition(cluster.find_lease_holder(index) != nullptr,
-                                    "no running controller holds lease {}", index));
+  RETURN_IF_ERROR(check_condition(cluster.find_scheduler() != nullptr, "no scheduler runs"));
+  for (ShardIndex index = 0; index < shard_count; ++index) {
+    RETURN_IF_ERROR(check_condition(cluster.find_shard_holder(index) != nullptr,
+                                    "no running controller holds shard {}", index));
   }
   return {};
 }

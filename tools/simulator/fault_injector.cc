@@ -48,7 +48,7 @@ void FaultInjector::watch_store() {
   const auto target_tunnel = [this, &state](TunnelIndex index, const auto*... /*entries*/) {
     const proto::PlacementRecord* placement = state.placements.find_record(index);
     if (placement == nullptr) return;
-    Processes candidates{cluster_.find_lease_holder(get_shard_index(index)),
+    Processes candidates{cluster_.find_shard_holder(get_shard_index(index)),
                          cluster_.find_node(placement->worker()),
                          cluster_.find_node(placement->standby())};
     for (const proto::Predecessor& predecessor : placement->predecessors()) {
@@ -61,7 +61,7 @@ void FaultInjector::watch_store() {
     if (current == nullptr) return;
     Process& node = cluster_.get_process(current->record.node().name());
     Processes others = list_witnesses(node);
-    others.push_back(cluster_.find_lease_holder(scheduler_lease_index));
+    others.push_back(cluster_.find_scheduler());
     schedule_targeted_fault(sampler_.sample_bool() ? Processes{&node} : others);
     // An owner that returns just after its eviction races with its successor.
     if (current->record.state() < proto::OWNER_STATE_FAILED) return;

@@ -379,7 +379,7 @@ TEST_P(FieldCases, FieldCase15ThreeIkeRekeysAndThenAControllerFailover) {
   }
 
   transfer_tunnel();
-  kill_process(*cluster_.find_lease_holder(get_shard_index(tunnel_index)));
+  kill_process(*cluster_.find_shard_holder(get_shard_index(tunnel_index)));
   site_.rekey_child();
   run_for(8s);
 

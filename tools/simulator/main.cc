@@ -9,6 +9,7 @@
 #include "simulator/laptop_run.h"
 #include "simulator/scale_run.h"
 #include "simulator/seeded_run.h"
+#include "simulator/store_outage_run.h"
 
 namespace ipsecgw::simulator {
 namespace {
@@ -28,6 +29,7 @@ struct Arguments {
   bool keeps_going = false;
   bool is_verbose = false;
   ScaleOptions scale;
+  unsigned outage_seconds = 24 * 3600;
 };
 
 void print_summary(const RunResult& total, std::uint64_t failure_count) {
@@ -103,6 +105,12 @@ Expected<bool> run_mode(const std::string& mode, const Arguments& arguments) {
     return run_scripts(arguments, list_interleaving_scripts(), FaultModel::participant_crash);
   if (mode == "takeovers")
     return run_scripts(arguments, list_takeover_scripts(), FaultModel::controller_takeover);
+  if (mode == "store-outage") {
+    return run_selection(arguments, "seed", arguments.count.value_or(1), [&](std::uint64_t seed) {
+      return run_with_store_outage({.seed = seed, .is_verbose = arguments.is_verbose},
+                                   arguments.outage_seconds * 1s);
+    });
+  }
   const auto run_job = mode == "laptops" ? run_laptops : run_seed;
   return run_selection(arguments, "seed", arguments.count.value_or(1),
                        [&](std::uint64_t seed) { return run_job(seed, arguments.is_verbose); });
@@ -117,11 +125,14 @@ int run_command(int argc, char** argv) {
   const CLI::Range positive(std::int64_t{1}, std::numeric_limits<std::int64_t>::max(), "POSITIVE");
   const CLI::Range not_negative(std::int64_t{0}, std::numeric_limits<std::int64_t>::max(),
                                 "NONNEGATIVE");
-  app.add_option("mode", mode,
-                 "Random runs of sites or laptops, one of the two enumerations, or one large run")
+  app.add_option(
+         "mode", mode,
+         "Random runs of sites or laptops, one of the two enumerations, one large run, or a long "
+         "store outage")
       ->required()
-      ->transform(CLI::IsMember({"seeds", "laptops", "interleavings", "takeovers", "scale"},
-                                CLI::ignore_case));
+      ->transform(
+          CLI::IsMember({"seeds", "laptops", "interleavings", "takeovers", "scale", "store-outage"},
+                        CLI::ignore_case));
   app.add_option("--first", arguments.first, "The first seed or script (default: 0)")
       ->check(not_negative);
   app.add_option("--count", arguments.count, "How many to run (default: one seed, or all scripts)")
@@ -133,6 +144,9 @@ int run_command(int argc, char** argv) {
   app.add_option("--nodes", arguments.scale.node_count, "Nodes of `scale` (default: 1000)")
       ->check(CLI::Range(ScaleOptions::min_node_count, std::size_t{10'000}));
   app.add_option("--tunnels", arguments.scale.tunnel_count, "Tunnels of `scale` (default: 250000)")
+      ->check(CLI::Range(1, 1'000'000));
+  app.add_option("--seconds", arguments.outage_seconds,
+                 "Virtual duration of `store-outage` (default: 86400)")
       ->check(CLI::Range(1, 1'000'000));
   app.add_flag("--keep-going", arguments.keeps_going, "Do not stop at the first failure");
   app.add_flag("--trace", arguments.is_verbose,

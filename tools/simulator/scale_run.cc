@@ -61,7 +61,7 @@ class ScaleRun {
     inject_crash("node crash", {nodes.front()});
     inject_crash("domain crash",
                  list_domain_processes(cluster_, nodes.back()->get_failure_domain()));
-    if (Process* scheduler = cluster_.find_lease_holder(scheduler_lease_index)) {
+    if (Process* scheduler = cluster_.find_scheduler()) {
       inject_crash("scheduler crash", {scheduler});
     }
     const auto drained_nodes = std::span(nodes).last(nodes.size() / nodes_per_drained_node);
@@ -129,8 +129,9 @@ class ScaleRun {
   }
 
   [[nodiscard]] bool has_recovered() const {
-    for (std::uint32_t index = 0; index <= scheduler_lease_index; ++index) {
-      if (cluster_.find_lease_holder(index) == nullptr) return false;
+    if (cluster_.find_scheduler() == nullptr) return false;
+    for (ShardIndex index = 0; index < shard_count; ++index) {
+      if (cluster_.find_shard_holder(index) == nullptr) return false;
     }
     return std::ssize(state_.nodes.get_entries()) ==
            std::ranges::count_if(cluster_.nodes, &Process::is_running);

@@ -212,7 +212,7 @@ TEST_F(SimulationTest, TunnelSurvivesTakeoverAfterHundredsOfUnstoredLivenessChec
   ASSERT_EQ(sessions.find_entry(tunnel_index)->mod_revision, stored_revision);
 
   const Task restart_controller =
-      crash_processes(cluster, {cluster.find_lease_holder(get_shard_index(tunnel_index))});
+      crash_processes(cluster, {cluster.find_shard_holder(get_shard_index(tunnel_index))});
   fleet.apply_command(id, &peer::SimulatedTunnel::rekey_child_sa);
   run_for(1500ms);
 

@@ -43,8 +43,7 @@ void TransferMonitor::record_acquire(const proto::AcquireCommand& command) {
   const WorkerId target = to_worker_id(command.worker());
   const std::pair key(command.tunnel_index(), command.epoch());
   if (targets_.try_emplace(key, target).first->second != target) {
-    cluster_.trace.report_violation("epoch order", "tunnel index {} has two targets at epoch {}",
-                                    command.tunnel_index(), command.epoch());
+    cluster_.trace.count_event("conflicting acquires");
   }
 }
 

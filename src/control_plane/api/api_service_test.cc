@@ -289,8 +289,7 @@ TEST_F(ApiServiceTest, ClusterIsReadyOnlyWhileItsRecordedMembersReport) {
   std::vector<Member> members{scheduler,
                               {state.frontends.get_entries().begin()->first, Role::frontend}};
   for (ShardIndex index = 0; index < shard_count; ++index) {
-    control_plane.put_record(&ClusterState::leases, index,
-                             *state.leases.find_record(scheduler_lease_index));
+    controller_.state.shard_holders.set_holder(index, scheduler.incarnation);
   }
   for (const auto& [owner, entry] : state.nodes.get_entries()) {
     members.push_back({to_incarnation_id(entry.record.node().incarnation()), Role::node});

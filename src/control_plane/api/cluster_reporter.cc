@@ -54,6 +54,13 @@ Json describe_version(const LivenessTracker& liveness, const IncarnationId& inca
   return version ? Json(*version) : Json();
 }
 
+std::string describe_store_outage(const ClusterState& state) {
+  return fmt::format(
+      "the store does not answer: tunnels still rekey and fail over, but changes and sign-ins are "
+      "refused, and a controller or node that restarts cannot rejoin; {} records wait to be stored",
+      state.placements.get_unstored_keys().size() + state.sessions.get_unstored_keys().size());
+}
+
 }  // namespace
 
 ClusterReporter::ClusterReporter(EventLoop& loop, const ClusterState& state,
@@ -136,7 +143,7 @@ Json ClusterReporter::describe_cluster(bool is_store_available,
                {"tenant_count", state_.tenants.get_entries().size()},
                {"network_count", state_.networks.get_entries().size()},
                {"tunnel_count", state_.get_tunnels_by_name().size()}};
-  if (!is_store_available) add_unready_reason(cluster, "the store does not answer");
+  if (!is_store_available) add_unready_reason(cluster, describe_store_outage(state_));
   add_controller_status(cluster);
   add_node_status(cluster);
   add_frontend_status(cluster);
@@ -257,16 +264,14 @@ void ClusterReporter::add_controller_status(Json& cluster) const {
     versions[controller.name] = describe_version(liveness_, controller.incarnation);
   }
   std::size_t leased_shard_count = 0;
+  for (const auto& [incarnation, name] : live_names) {
+    shard_counts[name] = state_.shard_holders.count_shards(incarnation);
+    leased_shard_count += shard_counts[name];
+  }
   cluster["scheduler"] = nullptr;
-  for (const auto& [index, entry] : state_.leases.get_entries()) {
-    const auto holder = live_names.find(to_incarnation_id(entry.record.holder()));
-    if (holder == live_names.end()) continue;
-    if (index == scheduler_lease_index) {
-      cluster["scheduler"] = holder->second;
-    } else {
-      ++shard_counts[holder->second];
-      ++leased_shard_count;
-    }
+  if (const proto::LeaseRecord* lease = state_.leases.find_record(scheduler_lease_index)) {
+    const auto holder = live_names.find(to_incarnation_id(lease->holder()));
+    if (holder != live_names.end()) cluster["scheduler"] = holder->second;
   }
   for (const auto& [name, count] : shard_counts) {
     cluster["controllers"].push_back(
@@ -322,9 +327,14 @@ void ClusterReporter::add_frontend_status(Json& cluster) const {
                          fmt::format("front end '{}' takes no traffic: it is starting or stopping, "
                                      "lacks most nodes, or has a failed outside link",
                                      name));
-    } else {
+    } else if (std::ranges::none_of(state_.provisional_frontends, [&](const auto& other) {
+                 return other.second.name() == name;
+               })) {
       add_unready_reason(cluster, fmt::format("front end '{}' is unresponsive", name));
     }
+  }
+  for (const auto& [incarnation, record] : state_.provisional_frontends) {
+    live_frontends[record.name()] = &record;
   }
   if (live_frontends.empty()) add_unready_reason(cluster, "no front end has joined");
 

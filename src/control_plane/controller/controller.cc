@@ -43,6 +43,9 @@ Metric make_active_frontend_metric(const ClusterState& state, const AdminClient&
       ++counts[entry.record.group().name()];
     }
   }
+  for (const auto& [incarnation, record] : state.provisional_frontends) {
+    if (state.frontends.find_entry(incarnation) == nullptr) ++counts[record.group().name()];
+  }
   Metric metric{"ipsecgw_controller_active_frontends",
                 "Front ends of the group that report to this controller and can take traffic.",
                 MetricType::gauge};
@@ -52,15 +55,20 @@ Metric make_active_frontend_metric(const ClusterState& state, const AdminClient&
 
 }  // namespace
 
-Controller::Controller(ControllerContext& context, const LeaseOptions& options,
+Controller::Controller(ControllerContext& context, const RoleOptions& options,
                        const PoolOptions& pool_options, Provisioner* provisioner)
     : context_(context),
       failure_timeout_(options.failure_timeout),
       pool_options_(pool_options),
       provisioner_(provisioner),
-      lease_manager_(context, options, *this),
+      role_manager_(context, options, *this),
       shard_host_(context, std::bind_front(&AdminClient::submit_request, &admin_client_)),
-      steering_publisher_(context),
+      steering_publisher_(context, [this] { return role_manager_.get_monitor().get_rank(); }),
+      frontend_monitor_(context, options.failure_timeout,
+                        [this](const IncarnationId& frontend) {
+                          steering_publisher_.handle_frontend_change(frontend);
+                          shard_host_.schedule_unconverged_tunnels();
+                        }),
       admin_client_(context, pool_options, options.failure_timeout) {
   context.transport.set_message_handler(
       scope_.bind_callback(std::bind_front(&MessageBacklog::handle_message, &backlog_)));
@@ -73,10 +81,12 @@ std::vector<Metric> Controller::collect_metrics() const {
   const auto add_gauge = [&](const char* name, const char* help, auto value) {
     metrics.push_back(make_gauge(name, help, value));
   };
-  const bool is_store_reachable = !lease_manager_.has_lost_store();
+  const bool is_store_reachable = !role_manager_.get_monitor().has_lost_store();
   const std::size_t scheduler_count = scheduler_ && is_store_reachable ? 1 : 0;
-  add_gauge("ipsecgw_controller_shards", "Shards that this controller runs. 0 without the store.",
-            is_store_reachable ? lease_manager_.get_held_leases().size() - scheduler_count : 0);
+  add_gauge("ipsecgw_controller_shards", "Shards that this controller runs.",
+            role_manager_.count_running_shards());
+  add_gauge("ipsecgw_controller_reaches_store", "0 once the store has not answered it for 5 s.",
+            is_store_reachable ? 1 : 0);
   add_gauge("ipsecgw_controller_is_scheduler",
             "1 if this controller runs the scheduler and reaches the store.", scheduler_count);
   add_gauge("ipsecgw_scheduler_reservations",
@@ -108,10 +118,14 @@ void Controller::handle_message(const Member& sender, const proto::ControlMessag
     node_history_verifier_.verify_mark(sender.incarnation, message.node_status().history_mark());
   }
   failure_announcer_.handle_subscription(message.steering_subscription());
-  lease_manager_.handle_message(sender, message);
+  role_manager_.handle_message(sender, message);
+  if (message.has_frontend_status()) {
+    frontend_monitor_.handle_status(sender.incarnation, message.frontend_status().frontend());
+  }
   shard_host_.handle_message(sender, message);
   // Front ends send IKE to each controller that answers them, and this one could not forward it.
-  if (!lease_manager_.is_isolated()) steering_publisher_.handle_message(sender, message);
+  if (!role_manager_.get_monitor().is_isolated())
+    steering_publisher_.handle_message(sender, message);
   admin_client_.handle_message(sender, message);
   traffic_copies_.handle_message(sender, message);
   if (scheduler_) scheduler_->handle_message(sender, message);
@@ -122,15 +136,21 @@ void Controller::handle_message(const Member& sender, const proto::ControlMessag
   }
 }
 
-void Controller::handle_lease_acquired(std::uint32_t lease_index, const Lease& lease) {
-  if (lease_index != scheduler_lease_index) return shard_host_.start_shard(lease_index, lease);
+void Controller::start_scheduler(const Lease& lease) {
   log_info("running the scheduler at epoch {}", lease.epoch);
   scheduler_.emplace(context_, lease, failure_timeout_, pool_options_, provisioner_,
                      std::bind_front(&ShardHost::accept_sign_in, &shard_host_));
 }
 
-void Controller::handle_lease_lost(std::uint32_t lease_index) {
-  if (lease_index != scheduler_lease_index) return shard_host_.stop_shard(lease_index);
+void Controller::set_peers(const std::set<IncarnationId>& peers) {
+  shard_host_.set_peers(peers);
+  if (std::exchange(was_store_reachable_, context_.is_store_reachable) &&
+      !context_.is_store_reachable) {
+    shard_host_.schedule_unconverged_tunnels();
+  }
+}
+
+void Controller::stop_scheduler() {
   log_warning("lost the scheduler lease");
   scheduler_.reset();
 }

@@ -4,10 +4,11 @@
 #include <optional>
 
 #include "control_plane/controller/failure_announcer.h"
-#include "control_plane/controller/lease_manager.h"
+#include "control_plane/controller/frontend_monitor.h"
 #include "control_plane/controller/member_contacts.h"
 #include "control_plane/controller/message_backlog.h"
 #include "control_plane/controller/recovery_meter.h"
+#include "control_plane/controller/role_manager.h"
 #include "control_plane/controller/steering_publisher.h"
 #include "control_plane/scheduler/admin_client.h"
 #include "control_plane/scheduler/request_batch_runner.h"
@@ -17,12 +18,12 @@
 
 namespace ipsecgw {
 
-// Runs the shards and the scheduler while it holds their leases, and dispatches control messages.
-class Controller final : private LeaseManager::Listener {
+// Runs the shards and the scheduler while they are granted to it, and dispatches control messages.
+class Controller final : private RoleManager::Listener {
  public:
   // context.state must have had its first update. Sets the message handler of context.transport.
   // provisioner is required if pool_options enables the autoscaler.
-  Controller(ControllerContext& context, const LeaseOptions& options,
+  Controller(ControllerContext& context, const RoleOptions& options,
              const PoolOptions& pool_options = {}, Provisioner* provisioner = nullptr);
 
   [[nodiscard]] AdminClient& get_admin_client() { return admin_client_; }
@@ -34,18 +35,22 @@ class Controller final : private LeaseManager::Listener {
 
  private:
   void handle_message(const Member& sender, const proto::ControlMessage& message);
-  void handle_lease_acquired(std::uint32_t lease_index, const Lease& lease) override;
-  void handle_lease_lost(std::uint32_t lease_index) override;
-  void handle_peers(const std::set<IncarnationId>& peers) override { shard_host_.set_peers(peers); }
+  void start_shard(ShardIndex shard_index) override { shard_host_.start_shard(shard_index); }
+  void stop_shard(ShardIndex shard_index) override { shard_host_.stop_shard(shard_index); }
+  void start_scheduler(const Lease& lease) override;
+  void stop_scheduler() override;
+  void set_peers(const std::set<IncarnationId>& peers) override;
 
   ControllerContext& context_;
   Duration failure_timeout_;
   PoolOptions pool_options_;
   Provisioner* provisioner_;
-  LeaseManager lease_manager_;
+  RoleManager role_manager_;
   FailureAnnouncer failure_announcer_{context_};
   ShardHost shard_host_;
   SteeringPublisher steering_publisher_;
+  FrontendMonitor frontend_monitor_;
+  bool was_store_reachable_ = true;
   AdminClient admin_client_;
   RequestBatchRunner request_batch_runner_{context_, admin_client_};
   MemberContacts member_contacts_{context_, failure_timeout_};

@@ -1,7 +1,6 @@
 // Failure detection between controllers.
 #pragma once
 
-#include <functional>
 #include <map>
 #include <vector>
 
@@ -12,47 +11,75 @@ namespace ipsecgw {
 
 // Two controllers are connected if each receives the other's heartbeats. A controller is silent
 // unless it is connected to this one or to one of this one's connections, so one broken link does
-// not make two controllers take leases from each other in turn. A controller that cannot reach the
-// store sends no heartbeats, because it cannot use its leases.
+// not make two controllers take work from each other in turn. It maintains
+// context.is_store_reachable.
 class ControllerMonitor {
  public:
   static constexpr Duration tick_interval = 50ms;
+
+  struct Connection {
+    IncarnationId controller;
+    Duration duration{};  // Duration::max() for this controller.
+    bool accepts_shards = false;
+    bool is_store_reachable = false;
+  };
 
   ControllerMonitor(ControllerContext& context, Duration failure_timeout);
 
   // Call every tick_interval.
   void handle_tick();
-  void handle_heartbeat(const IncarnationId& sender, const proto::ControllerHeartbeat& heartbeat);
+  // Returns whether the sender is connected.
+  bool handle_heartbeat(const IncarnationId& sender, const proto::ControllerHeartbeat& heartbeat);
+  void handle_subscription(const proto::SteeringSubscription& subscription);
+  [[nodiscard]] proto::ControllerHeartbeat create_heartbeat() const;
 
-  [[nodiscard]] bool is_store_reachable() const { return is_store_reachable_; }
   // Whether the store has been unreachable for longer than an election of its leader takes.
   [[nodiscard]] bool has_lost_store() const;
+  // Of controllers that do not hear each other, those with the highest rank serve the tunnels. It
+  // is higher with the store, and then with more connections.
+  [[nodiscard]] std::uint32_t get_rank() const;
+  // Whether a front end keeps hearing a silent controller that outranks this one.
+  [[nodiscard]] bool is_isolated() const;
+  // False while it is isolated, or lacks the store and what a connected controller has read there.
+  [[nodiscard]] bool accepts_shards() const;
+  [[nodiscard]] bool hears_frontend() const;
 
-  // Returns for how long each controller has been connected. This one has Duration::max().
-  [[nodiscard]] std::map<IncarnationId, Duration> get_connection_durations() const;
-
-  // Counts only time in which this controller ran and reached the store.
+  // Includes this controller.
+  [[nodiscard]] std::vector<Connection> list_connections() const;
+  // Counts only time in which this controller ran.
   [[nodiscard]] Duration get_silence_duration(const IncarnationId& controller) const;
+  // Also counts the time for which controller has lacked the store while this one reached it.
+  [[nodiscard]] Duration get_store_silence_duration(const IncarnationId& controller) const;
 
  private:
-  // Values of liveness_.
+  // Every time is a value of liveness_.
   struct Peer {
     std::optional<Duration> last_heartbeat_time;
     std::optional<Duration> connection_start_time;
     Duration last_evidence_time{};
+    Duration last_store_evidence_time{};
+    bool accepts_shards = false;
+    bool is_store_reachable = false;
+    Revision revision = 0;
+  };
+
+  struct Interval {
+    Duration start_time;
+    Duration end_time;
   };
 
   void check_store();
   void expire_peers();
-  void send_heartbeat();
 
   ControllerContext& context_;
   IncarnationId incarnation_;
   LivenessMonitor liveness_;
-  Duration observation_start_time_{};
   std::map<IncarnationId, Peer> peers_;
-  bool is_store_reachable_ = true;
   Duration store_contact_time_{};
+  Duration store_failure_time_{};
+  Duration current_mirror_time_{};  // The latest at which no peer was known to be ahead.
+  std::optional<Duration> frontend_contact_time_;
+  std::optional<Interval> outranked_interval_;  // Of the latest run of such reports.
   std::optional<Duration> store_check_start_time_;
   Timer store_check_timer_;
   CallbackScope scope_;

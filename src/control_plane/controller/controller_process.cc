@@ -124,7 +124,7 @@ class ControllerProcess {
       RETURN_IF_ERROR(create_private_directory(*directory));
       frontend_journal_.emplace(*context_, *directory);
     }
-    controller_.emplace(*context_, LeaseOptions{member.controllers.size(), member.failure_timeout},
+    controller_.emplace(*context_, RoleOptions{member.controllers.size(), member.failure_timeout},
                         config_.pool, &provisioner_);
     controller_->set_revision_observer([this](Revision revision) {
       if (revision <= std::max(reported_revision_, state_.get_revision())) return;

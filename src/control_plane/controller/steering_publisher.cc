@@ -123,8 +123,12 @@ void SteeringPublisher::ChangeHistory<Key>::remove_changes_until(Revision revisi
   absl::erase_if(revisions, [revision](const auto& entry) { return entry.second <= revision; });
 }
 
-SteeringPublisher::SteeringPublisher(ControllerContext& context)
-    : context_(context), update_timer_(context.loop), expiry_timer_(context.loop) {
+SteeringPublisher::SteeringPublisher(ControllerContext& context,
+                                     std::function<std::uint32_t()> get_rank)
+    : context_(context),
+      get_rank_(std::move(get_rank)),
+      update_timer_(context.loop),
+      expiry_timer_(context.loop) {
   watch_tables();
   expiry_timer_.start_periodic(stream_timeout, [this] {
     remove_expired_state();
@@ -162,15 +166,18 @@ void SteeringPublisher::remove_expired_state() {
 }
 
 void SteeringPublisher::handle_message(const Member& sender, const proto::ControlMessage& message) {
+  if (!message.has_steering_subscription()) return;
   // An answer would replace the front end's mark, and make it accept this controller's steering.
-  if (!message.has_steering_subscription() ||
-      !history_verifier_.verify_mark(sender.incarnation,
-                                     message.steering_subscription().history_mark())) {
+  // Without the store, the check is only postponed: the verifier keeps the first mark.
+  if (!history_verifier_.verify_mark(sender.incarnation,
+                                     message.steering_subscription().history_mark()) &&
+      context_.is_store_reachable) {
     return;
   }
   if (message.steering_subscription().is_periodic()) {
     proto::ControlMessage heartbeat;
     set_store_position(context_, *heartbeat.mutable_steering_update());
+    heartbeat.mutable_steering_update()->set_controller_rank(get_rank_());
     context_.transport.send_message(sender.incarnation, std::move(heartbeat));
   }
   handle_subscription(sender.incarnation, message.steering_subscription());
@@ -229,13 +236,15 @@ void SteeringPublisher::watch_tables() {
           mark_pending(tunnel_changes_, index);
         }
       }));
-  watch_table(state.frontends, [this](const IncarnationId& frontend) {
-    if (!context_.state.frontends.find_record(frontend)) history_verifier_.forget_member(frontend);
-    if (const auto iterator = streams_.find(frontend); iterator != streams_.end()) {
-      iterator->second.is_membership_pending = true;
-      schedule_updates();
-    }
-  });
+  watch_table(state.frontends, std::bind_front(&SteeringPublisher::handle_frontend_change, this));
+}
+
+void SteeringPublisher::handle_frontend_change(const IncarnationId& frontend) {
+  if (context_.state.find_frontend(frontend) == nullptr) history_verifier_.forget_member(frontend);
+  if (const auto iterator = streams_.find(frontend); iterator != streams_.end()) {
+    iterator->second.is_membership_pending = true;
+    schedule_updates();
+  }
 }
 
 template <typename Key>
@@ -262,11 +271,15 @@ void SteeringPublisher::handle_subscription(const IncarnationId& frontend,
                                             const proto::SteeringSubscription& subscription) {
   auto iterator = streams_.find(frontend);
   if (iterator == streams_.end() ||
-      iterator->second.subscription_id < subscription.subscription_id()) {
+      iterator->second.subscription_id < subscription.subscription_id() ||
+      (iterator->second.subscription_id == subscription.subscription_id() &&
+       iterator->second.missing_revision != 0 &&
+       iterator->second.missing_revision <= context_.state.get_revision())) {
     streams_.erase(frontend);
     const IncarnationId& local_id = context_.transport.get_local_member().incarnation;
     if (to_incarnation_id(subscription.publisher()) != local_id ||
-        subscription.revision() > context_.state.get_revision()) {
+        (subscription.revision() > context_.state.get_revision() &&
+         (context_.is_store_reachable || subscription.complete_revision() == 0))) {
       return;
     }
     iterator = streams_.emplace(frontend, create_stream(subscription)).first;
@@ -291,7 +304,16 @@ SteeringPublisher::Stream SteeringPublisher::create_stream(
   // A snapshot hides a record that was created and deleted, which the front end may still have.
   stream.is_resumed = known_revision != 0 &&
                       known_revision >= std::max(history_revision_, state.get_snapshot_revision());
+  if (subscription.revision() > state.get_revision()) {
+    stream.missing_revision = subscription.revision();
+    stream.is_resumed = true;
+  }
   if (stream.is_resumed) {
+    // These have no revision yet.
+    stream.pending_owners = state.nodes.get_unstored_keys();
+    stream.pending_tunnels = state.placements.get_unstored_keys();
+    stream.pending_tunnels.insert(state.sessions.get_unstored_keys().begin(),
+                                  state.sessions.get_unstored_keys().end());
     owner_changes_.add_pending_keys(stream, known_revision);
     network_changes_.add_pending_keys(stream, known_revision);
     tunnel_changes_.add_pending_keys(stream, known_revision);
@@ -324,7 +346,7 @@ proto::ControlMessage SteeringPublisher::build_update(const IncarnationId& front
   update.set_stream_id(stream.stream_id);
   update.set_is_resumed(stream.is_resumed);
   update.set_sequence_number(++stream.sequence_number);
-  update.set_is_member(state.frontends.find_record(frontend) != nullptr);
+  update.set_is_member(state.find_frontend(frontend) != nullptr);
   stream.is_membership_pending = false;
 
   std::size_t entry_count = 0;
@@ -346,6 +368,14 @@ proto::ControlMessage SteeringPublisher::build_update(const IncarnationId& front
   consume_keys(stream.pending_tunnels, [&](TunnelIndex index) {
     return append_tunnel(state, stream.group, index, context_.loop.get_wall_time(), update);
   });
+  if (stream.missing_revision != 0) {
+    update.set_has_old_configuration(true);
+    update.clear_nodes();
+    update.clear_networks();
+    update.clear_other_group_networks();
+    update.clear_removed_vnis();
+    update.clear_removed_tunnel_indexes();
+  }
   update.set_is_complete(!stream.has_pending_entries());
   return message;
 }

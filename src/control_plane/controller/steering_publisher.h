@@ -12,7 +12,7 @@
 namespace ipsecgw {
 
 // Streams the steering table of their group to the front ends that follow this controller, and
-// answers the others with heartbeats. It runs on every controller and needs no lease.
+// answers the others with heartbeats. It runs on every controller.
 class SteeringPublisher {
  public:
   // Bounds the time that one update takes from this event loop and from the packet thread.
@@ -23,10 +23,14 @@ class SteeringPublisher {
   // was complete at most this long ago, a new stream names only the entries that changed since.
   static constexpr Duration stream_timeout = 10s;
 
-  explicit SteeringPublisher(ControllerContext& context);
+  // Heartbeats have the result of get_rank.
+  explicit SteeringPublisher(
+      ControllerContext& context, std::function<std::uint32_t()> get_rank = [] { return 0; });
 
   // Handles SteeringSubscription and ignores the rest.
   void handle_message(const Member& sender, const proto::ControlMessage& message);
+  // Tells the front end whether it is a member.
+  void handle_frontend_change(const IncarnationId& frontend);
 
  private:
   struct Stream {
@@ -34,6 +38,7 @@ class SteeringPublisher {
     std::uint64_t subscription_id = 0;
     std::uint64_t stream_id = 0;
     bool is_resumed = false;
+    Revision missing_revision = 0;      // Set if the stream has_old_configuration.
     std::uint64_t sequence_number = 0;  // Of the last update sent.
     TimePoint expiry_time;
     std::optional<proto::ControlMessage> unacknowledged_message;
@@ -78,6 +83,7 @@ class SteeringPublisher {
                                                    Stream& stream) const;
 
   ControllerContext& context_;
+  std::function<std::uint32_t()> get_rank_;
   std::map<IncarnationId, Stream> streams_;
   HistoryVerifier history_verifier_{context_.store};
   std::uint64_t last_stream_id_ = 0;

@@ -8,7 +8,7 @@
 
 namespace ipsecgw {
 
-// Damps the leases of a controller that falls silent and returns repeatedly, as an overloaded one
+// Damps the roles of a controller that falls silent and returns repeatedly, as an overloaded one
 // does. Each change of a holder adds work, which would otherwise keep the overload going.
 class TakeoverBackoff {
  public:
@@ -31,7 +31,7 @@ class TakeoverBackoff {
                   [&](const auto& entry) { return entry.second.expiry_time <= current_time; });
   }
 
-  // Multiplies the silence after which controller loses its leases.
+  // Multiplies the silence after which controller loses its roles.
   [[nodiscard]] int get_timeout_factor(const IncarnationId& controller) const {
     return std::min(1 + count_repeated_returns(controller), max_timeout_factor);
   }

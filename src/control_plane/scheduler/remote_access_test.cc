@@ -24,10 +24,13 @@ class RemoteAccessTest : public testing::Test, public AdminHarness {
     add_nodes(4);
     TestControlPlane::Controller& shard_holder = control_plane.get_controller(2);
     shard_holder.shard_handler = std::bind_front(&RemoteAccessTest::answer_probe, this);
-    proto::LeaseRecord lease;
-    *lease.mutable_holder() = to_proto(shard_holder.transport->get_local_member().incarnation);
-    for (ShardIndex index = 0; index < shard_count; ++index) {
-      control_plane.put_record(&ClusterState::leases, index, lease);
+    for (std::size_t controller = 0; controller < TestControlPlane::controller_count;
+         ++controller) {
+      for (ShardIndex index = 0; index < shard_count; ++index) {
+        control_plane.get_controller(controller)
+            .state.shard_holders.set_holder(index,
+                                            shard_holder.transport->get_local_member().incarnation);
+      }
     }
   }
 

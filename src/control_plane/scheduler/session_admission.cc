@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "control_plane/store/first_epoch.h"
 #include "control_plane/store/remote_users.h"
 #include "shared/common/proto_conversion.h"
 
@@ -194,7 +195,7 @@ Expected<Change> SessionAdmission::create_session(const proto::OpenSessionReques
   for (const IpAddress& address : addresses) *tunnel.add_remote_prefixes() = to_lease(address);
   return model_.create_session(creation, [&](const auto& record, const auto& assignment) {
     // The acceptor stores the first placement with this epoch.
-    const auto epoch = static_cast<Epoch>(context_.state.get_revision() + 1);
+    const Epoch epoch = get_first_epoch(context_.state.get_revision() + 1);
     proto::ShardMessage handshake = request.handshake();
     *handshake.mutable_child_origin() = child_origins_.select_origin(
         request, make_tenure_id(to_worker_id(assignment.worker()), record.index(), epoch));

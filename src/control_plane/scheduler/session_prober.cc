@@ -19,15 +19,16 @@ std::optional<Endpoint> SessionProber::poll_answer(const proto::TunnelRecord& se
   Entry& entry = entries_[{probe.id(), session.uid()}];
   entry.is_in_use = true;
   const TimePoint current_time = context_.loop.get_time();
-  const auto* lease = context_.state.leases.find_record(get_shard_index(session.index()));
-  if (!entry.answer_source && lease != nullptr && entry.next_send_time <= current_time) {
+  const IncarnationId& holder =
+      context_.state.shard_holders.get_holder(get_shard_index(session.index()));
+  if (!entry.answer_source && !holder.is_zero() && entry.next_send_time <= current_time) {
     entry.next_send_time = current_time + resend_interval;
     proto::ControlMessage message;
     proto::ShardMessage& body = *message.mutable_shard_message();
     body.set_tunnel_index(session.index());
     body.set_tunnel_uid(session.uid());
     *body.mutable_session_probe() = probe;
-    context_.transport.send_message(to_incarnation_id(lease->holder()), std::move(message));
+    context_.transport.send_message(holder, std::move(message));
   }
   return entry.answer_source;
 }

@@ -70,7 +70,7 @@ void HalfOpenTable::handle_sa_init(const IncarnationId& frontend, const ike::Hea
   if (update_cookie_requirement(source)) {
     cookie_rule = {cookie_secret_, context_.loop.get_wall_time()};
   }
-  const proto::FrontendRecord* record = context_.state.frontends.find_record(frontend);
+  const proto::FrontendRecord* record = context_.state.find_frontend(frontend);
   const bool forces_encapsulation = record == nullptr || !record->group().accepts_raw_esp();
   auto request = screen_request(datagram, cookie_rule, forces_encapsulation);
   if (!request) return refuse_request(frontend, datagram.path.remote, request.error());

@@ -14,11 +14,9 @@ constexpr std::size_t sign_in_seed_size = 32;
 std::optional<IncarnationId> select_backup(const ClusterState& state, const IncarnationId& origin,
                                            ike::IkeSpi local_spi) {
   for (ShardIndex offset = 0; offset < shard_count; ++offset) {
-    const proto::LeaseRecord* lease =
-        state.leases.find_record(static_cast<ShardIndex>((local_spi + offset) % shard_count));
-    if (lease != nullptr && to_incarnation_id(lease->holder()) != origin) {
-      return to_incarnation_id(lease->holder());
-    }
+    const IncarnationId& holder =
+        state.shard_holders.get_holder(static_cast<ShardIndex>((local_spi + offset) % shard_count));
+    if (!holder.is_zero() && holder != origin) return holder;
   }
   return std::nullopt;
 }
@@ -31,7 +29,8 @@ ReplicatedHandshake ReplicatedHandshake::create(const ControllerContext& context
                                 .origin = context.transport.get_local_member().incarnation,
                                 .sign_in_seed = Bytes(sign_in_seed_size)};
   context.random.fill_bytes(handshake.sign_in_seed);
-  if (!handshake.is_origin_deposed(context.state)) {
+  // A handshake with a backup needs a claim in the store.
+  if (context.is_store_reachable && !handshake.is_origin_deposed(context.state)) {
     handshake.backup =
         select_backup(context.state, handshake.origin, handshake.half_open_sa.get_local_spi());
   }
@@ -39,12 +38,7 @@ ReplicatedHandshake ReplicatedHandshake::create(const ControllerContext& context
 }
 
 bool ReplicatedHandshake::is_origin_deposed(const ClusterState& state) const {
-  const Revision sa_init_revision = half_open_sa.get_store_revision();
-  return state.get_revision() >= sa_init_revision &&
-         absl::c_none_of(state.leases.get_entries(), [&](const auto& entry) {
-           return entry.second.mod_revision <= sa_init_revision &&
-                  to_incarnation_id(entry.second.record.holder()) == origin;
-         });
+  return state.shard_holders.count_shards(origin) == 0;
 }
 
 const proto::SaOrigin& ReplicatedHandshake::select_child_origin(const ClusterState& state,

@@ -18,8 +18,7 @@ struct ReplicatedHandshake {
   [[nodiscard]] static ReplicatedHandshake create(const ControllerContext& context,
                                                   ike::HalfOpenSa half_open_sa);
 
-  // Whether origin has lost every lease that it had at IKE_SA_INIT. The backup acts only then.
-  // Once true for a revision of state, it is true for every later one.
+  // Whether origin holds no shard. The backup acts only then, to avoid duplicate work.
   [[nodiscard]] bool is_origin_deposed(const ClusterState& state) const;
 
   // Returns the origin of the child SA that IKE_AUTH creates. Its keys depend only on IKE_SA_INIT,

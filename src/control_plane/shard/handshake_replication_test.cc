@@ -12,7 +12,7 @@ namespace {
 struct HandshakeReplicationTest : ::testing::Test, ShardCluster {
   HandshakeReplicationTest() {
     ingress_controller = add_controller();
-    grant_lease(scheduler_lease_index, ingress_controller);
+    grant_shard(unused_shard_index, ingress_controller);
     create_tunnel(1);
     loop.run_for(10ms);
   }
@@ -46,7 +46,7 @@ TEST_F(HandshakeReplicationTest, ResponseWaitsForTheCopyFromWhichTheBackupContin
   EXPECT_EQ(state.get_revision(), revision);
 
   controllers[1].reset();
-  grant_lease(scheduler_lease_index, 0);
+  grant_shard(unused_shard_index, 0);
   send_auth_request(peer, 0);
   EXPECT_TRUE(wait_until_same_child(1, peer));
   // The origin may have given the first child's keys to a worker, in a history that the store has
@@ -75,7 +75,7 @@ TEST_F(HandshakeReplicationTest, LateDuplicatesGiveTheKeysToNoSecondSession) {
   peer.run_step(&ike::Session::delete_all_sas);
   loop.run_for(1min);
   controllers[1].reset();
-  grant_lease(scheduler_lease_index, 0);
+  grant_shard(unused_shard_index, 0);
   ingress_controller = 0;
   const auto send_duplicates = [&] {
     observer.transport->send_to_controllers(proto::ControlMessage(copy));
@@ -135,7 +135,7 @@ struct TwoHoldersTest : HandshakeReplicationTest {
     peer = &run_sa_init();
     peer->is_paused = true;
     half_open_session = peer->session;
-    grant_lease(scheduler_lease_index, 0);
+    grant_shard(unused_shard_index, 0);
     loop.run_for(10ms);
   }
 

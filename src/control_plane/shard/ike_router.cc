@@ -115,7 +115,7 @@ bool IkeRouter::route_datagram(ike::IkeSpi local_spi, const proto::IkeDatagram& 
 
 bool IkeRouter::route_auth_request(Handshake& handshake, const proto::IkeDatagram& datagram) {
   const IncarnationId frontend_id = to_incarnation_id(datagram.frontend());
-  const proto::FrontendRecord* frontend = context_.state.frontends.find_record(frontend_id);
+  const proto::FrontendRecord* frontend = context_.state.find_frontend(frontend_id);
   if (frontend == nullptr) return false;
   if (ike::find_fragment_position(as_byte_span(datagram.payload()))) {
     handle_fragment(handshake, datagram);
@@ -263,11 +263,12 @@ bool IkeRouter::forward_datagram(const TunnelReference& tunnel, const proto::Ike
 }
 
 bool IkeRouter::send_to_shard(proto::ShardMessage body) {
-  const auto* lease = context_.state.leases.find_record(get_shard_index(body.tunnel_index()));
-  if (lease == nullptr) return false;
+  const IncarnationId holder =
+      context_.state.shard_holders.get_holder(get_shard_index(body.tunnel_index()));
+  if (holder.is_zero()) return false;
   proto::ControlMessage message;
   *message.mutable_shard_message() = std::move(body);
-  context_.transport.send_message(to_incarnation_id(lease->holder()), std::move(message));
+  context_.transport.send_message(holder, std::move(message));
   return true;
 }
 

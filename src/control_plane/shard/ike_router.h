@@ -10,7 +10,7 @@
 
 namespace ipsecgw {
 
-// Mirrors lag by different amounts, so a message can name an SPI, a tunnel or a lease that this
+// Mirrors lag by different amounts, so a message can name an SPI, a tunnel or a shard that this
 // controller does not know yet. It is then tried again for a short time, because a peer waits
 // seconds before it retransmits.
 class IkeRouter {
@@ -27,7 +27,7 @@ class IkeRouter {
             AdminSubmitter submit_request);
 
   void handle_datagram(const proto::IkeDatagram& datagram);
-  // Never forwards the message again, so controllers that disagree on a lease cannot loop it.
+  // Never forwards the message again, so controllers that disagree on a shard cannot loop it.
   void handle_shard_message(const proto::ShardMessage& message);
 
   [[nodiscard]] std::size_t get_half_open_count() const { return half_open_.get_entry_count(); }

@@ -179,7 +179,7 @@ TEST_F(IkeRouterTest, HandshakeStaysBoundToItsTunnelAfterTheTunnelIsReplaced) {
   ASSERT_EQ(run_handshake(peer), 0);
   mark_tunnel_deleted(1);
   create_tunnel(2, {.peer_id = "office-1.example"});
-  grant_leases(add_controller());
+  grant_shards(add_controller());
   loop.run_for(10s);
   EXPECT_GT(peer.sent_datagrams.size(), 3);
   EXPECT_TRUE(state.sessions.get_entries().empty());

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "control_plane/shard/session_record.h"
+#include "control_plane/store/first_epoch.h"
 #include "control_plane/store/tunnel_liveness.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/ledger/quorum.h"
@@ -84,8 +85,8 @@ std::optional<Epoch> find_discard_epoch(const ClusterState& state,
   }
   // The state is a deleted tunnel's. The fence must stay below the index's next first epoch.
   const auto* tunnel = state.tunnels.find_entry(tunnel_index);
-  return std::min<Epoch>(status.epoch() + 1,
-                         tunnel != nullptr ? tunnel->create_revision - 1 : state.get_revision());
+  const Revision revision = tunnel != nullptr ? tunnel->create_revision : state.get_revision() + 1;
+  return std::min(status.epoch() + 1, get_first_epoch(revision) - 1);
 }
 
 }  // namespace
@@ -107,7 +108,7 @@ proto::WitnessSets list_witness_sets(const proto::NodeRecord& failed_owner) {
 bool send_acquire(const TunnelContext& context, AcquireContent content) {
   const proto::PlacementRecord& placement = *context.placement;
   auto command = create_command<proto::AcquireCommand>(
-      context.lease, context.index, to_worker_id(placement.worker()), placement.epoch());
+      context.index, to_worker_id(placement.worker()), placement.epoch());
   command.set_lineage(context.get_lineage());
   command.set_is_steered(content.is_steered);
   command.mutable_spec()->set_tunnel_uid(context.tunnel.record.uid());
@@ -131,28 +132,26 @@ bool send_acquire(const TunnelContext& context, AcquireContent content) {
   return is_readable;
 }
 
-void send_discard(ShardServices& services, const Lease& lease, TunnelIndex tunnel_index,
-                  const WorkerId& worker, Epoch epoch) {
+void send_discard(ShardServices& services, TunnelIndex tunnel_index, const WorkerId& worker,
+                  Epoch epoch) {
   const ClusterState& state = services.controller.state;
   if (!state.is_owner_active(worker.owner)) return;
-  services.outbox.add_discard(
-      get_node_incarnation(state, worker),
-      create_command<proto::DiscardCommand>(lease, tunnel_index, worker, epoch));
+  services.outbox.add_discard(get_node_incarnation(state, worker),
+                              create_command<proto::DiscardCommand>(tunnel_index, worker, epoch));
 }
 
-void discard_if_obsolete(ShardServices& services, const Lease& lease,
-                         const proto::TunnelStatus& status) {
+void discard_if_obsolete(ShardServices& services, const proto::TunnelStatus& status) {
   if (status.phase() == proto::TUNNEL_PHASE_DISCARDED) return;
   const WorkerId worker = to_worker_id(status.worker());
   const auto epoch = find_discard_epoch(services.controller.state, status);
   if (epoch && (status.epoch() < *epoch || (status.epoch() == *epoch && status.is_takeover()))) {
-    send_discard(services, lease, status.tunnel_index(), worker, *epoch);
+    send_discard(services, status.tunnel_index(), worker, *epoch);
   }
 }
 
 void send_standby_copy(const TunnelContext& context, const proto::SaSet* proposal) {
   const proto::NodeDescriptor& node = *context.find_standby_node();
-  auto command = create_command<proto::AcquireCommand>(context.lease, context.index,
+  auto command = create_command<proto::AcquireCommand>(context.index,
                                                        to_worker_id(context.placement->standby()),
                                                        get_standby_epoch(*context.placement));
   command.set_lineage(context.get_lineage());
@@ -169,7 +168,7 @@ void send_standby_copy(const TunnelContext& context, const proto::SaSet* proposa
                                            std::move(command));
 }
 
-void wipe_copy_if_obsolete(ShardServices& services, const Lease& lease, TunnelIndex tunnel_index,
+void wipe_copy_if_obsolete(ShardServices& services, TunnelIndex tunnel_index,
                            const WorkerId& worker, Epoch epoch) {
   const ClusterState& state = services.controller.state;
   const proto::PlacementRecord* placement = state.placements.find_record(tunnel_index);
@@ -178,7 +177,7 @@ void wipe_copy_if_obsolete(ShardServices& services, const Lease& lease, TunnelIn
                          get_standby_epoch(*placement) == epoch &&
                          to_worker_id(placement->standby()) == worker && !tunnel->is_deleted();
   if (is_needed || !state.is_owner_active(worker.owner)) return;
-  auto command = create_command<proto::AcquireCommand>(lease, tunnel_index, worker, epoch);
+  auto command = create_command<proto::AcquireCommand>(tunnel_index, worker, epoch);
   command.mutable_spec()->set_revision(state.get_revision());
   services.outbox.add_standby_copy(get_node_incarnation(state, worker), std::move(command));
 }

@@ -7,11 +7,10 @@
 namespace ipsecgw {
 
 template <typename Command>
-[[nodiscard]] Command create_command(const Lease& lease, TunnelIndex tunnel_index,
-                                     const WorkerId& worker, Epoch epoch) {
+[[nodiscard]] Command create_command(TunnelIndex tunnel_index, const WorkerId& worker,
+                                     Epoch epoch) {
   Command command;
   command.set_tunnel_index(tunnel_index);
-  command.set_shard_epoch(lease.epoch);
   command.set_epoch(epoch);
   *command.mutable_worker() = to_proto(worker);
   return command;
@@ -39,19 +38,18 @@ struct AcquireContent {
 
 // Tells worker to discard what it holds of the tunnel for epochs below epoch. Does nothing unless
 // its owner is active, because a failed owner wipes all its keys.
-void send_discard(ShardServices& services, const Lease& lease, TunnelIndex tunnel_index,
-                  const WorkerId& worker, Epoch epoch);
+void send_discard(ShardServices& services, TunnelIndex tunnel_index, const WorkerId& worker,
+                  Epoch epoch);
 
 // Sends a discard if the mirror proves that no acquire will need the counters of status.worker().
 // This is how a lost discard is repeated, and how one that an earlier controller owed is sent.
-void discard_if_obsolete(ShardServices& services, const Lease& lease,
-                         const proto::TunnelStatus& status);
+void discard_if_obsolete(ShardServices& services, const proto::TunnelStatus& status);
 
 // Sends the spec, the SA set and proposal to the placement's standby, whose owner is active.
 void send_standby_copy(const TunnelContext& context, const proto::SaSet* proposal = nullptr);
 
 // Tells worker to wipe its standby copy for epoch, if the mirror shows that it is not needed.
-void wipe_copy_if_obsolete(ShardServices& services, const Lease& lease, TunnelIndex tunnel_index,
+void wipe_copy_if_obsolete(ShardServices& services, TunnelIndex tunnel_index,
                            const WorkerId& worker, Epoch epoch);
 
 // Returns the target and the predecessors: every worker that may hold the tunnel's counters.

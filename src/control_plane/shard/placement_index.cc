@@ -24,21 +24,12 @@ PlacementIndex::PlacementIndex(const ClusterState& state) {
     if (previous != nullptr) tunnels_by_owner_.remove_entry(get_target_owner(*previous), key);
     if (current != nullptr) tunnels_by_owner_.add_entry(get_target_owner(*current), key);
   };
-  const auto index_frontend = [this](const auto& key, const auto* previous, const auto* current) {
-    if (previous != nullptr) frontends_by_group_.remove_entry(previous->record.group().name(), key);
-    if (current != nullptr) frontends_by_group_.add_entry(current->record.group().name(), key);
-  };
   subscriptions_ = {state.tunnels.watch_entries(index_tunnel),
-                    state.placements.watch_entries(index_placement),
-                    state.frontends.watch_entries(index_frontend)};
+                    state.placements.watch_entries(index_placement)};
 }
 
 std::vector<TunnelIndex> PlacementIndex::list_owner_tunnels(const OwnerId& owner) const {
   return tunnels_by_owner_.list_values(owner);
-}
-
-std::vector<IncarnationId> PlacementIndex::list_group_frontends(const std::string& group) const {
-  return frontends_by_group_.list_values(group);
 }
 
 }  // namespace ipsecgw

@@ -22,12 +22,10 @@ class PlacementIndex {
   }
   // Returns the tunnels whose placement has a worker of owner as its target.
   [[nodiscard]] std::vector<TunnelIndex> list_owner_tunnels(const OwnerId& owner) const;
-  [[nodiscard]] std::vector<IncarnationId> list_group_frontends(const std::string& group) const;
 
  private:
   std::array<absl::btree_set<TunnelIndex>, shard_count> tunnels_by_shard_;
   SecondaryIndex<OwnerId, TunnelIndex> tunnels_by_owner_;
-  SecondaryIndex<std::string, IncarnationId> frontends_by_group_;
   std::vector<Subscription> subscriptions_;
 };
 

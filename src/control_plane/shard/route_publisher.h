@@ -6,7 +6,7 @@
 
 namespace ipsecgw {
 
-// Answers the nodes' requests for route tables. It needs no lease, and a node repeats its request.
+// Answers the nodes' requests for route tables. It needs no shard, and a node repeats its request.
 class RoutePublisher {
  public:
   static constexpr Duration time_per_byte = 10ns;  // For all updates of one tenant.

@@ -128,8 +128,7 @@ TEST_F(SessionCommitterTest, OwnerGetsAProposalOnlyAfterTheStandbyOrItsTimeout) 
 // Each controller answers the request with its own nonce, and only one response may leave.
 TEST_F(SessionCommitterTest, TwoControllersOfOneShardSendTheSameResponse) {
   add_controller();
-  controllers[1]->host->start_shard(get_shard_index(1),
-                                    {state.leases.find_record(get_shard_index(1))->epoch()});
+  controllers[1]->host->start_shard(get_shard_index(1));
   loop.run_for(1s);
   peer.received_datagrams.clear();
   std::vector<proto::ControlMessage> requests;

@@ -6,7 +6,9 @@
 #include <bitset>
 
 #include "control_plane/shard/ike_router.h"
+#include "control_plane/shard/inventory_auditor.h"
 #include "control_plane/shard/node_commands.h"
+#include "control_plane/shard/placement_revision.h"
 #include "control_plane/shard/remote_access/first_session.h"
 #include "control_plane/shard/route_publisher.h"
 #include "control_plane/shard/tunnel_lifecycle.h"
@@ -48,13 +50,13 @@ class ShardHost::Implementation {
     subscribe_to_tables();
   }
 
-  void start_shard(ShardIndex shard_index, Lease lease) {
-    shards_.at(shard_index) = Shard{std::move(lease)};
+  void start_shard(ShardIndex shard_index) {
+    shards_.at(shard_index).emplace();
     services_.placements.set_shard_held(shard_index, true);
     services_.sessions.set_shard_held(shard_index, true);
+    auditor_.repeat_requests();
     const TimePoint current_time = services_.controller.loop.get_time();
     for (const TunnelIndex index : services_.index.get_shard_tunnels(shard_index)) {
-      // In a listener, the index may still have a tunnel that the same update deletes.
       const std::optional<TunnelRecords> records = TunnelRecords::find(state_, index);
       if (records && records->is_placement_converged()) {
         services_.work_queue.set_deadline(index, get_audit_time(*records, current_time));
@@ -73,6 +75,10 @@ class ShardHost::Implementation {
     }
   }
 
+  void schedule_unconverged_tunnels() {
+    for (const TunnelIndex index : unconverged_tunnels_) schedule_tunnel(index);
+  }
+
   ShardServices& get_services() { return services_; }
 
   void handle_message(const Member& sender, const proto::ControlMessage& message) {
@@ -82,7 +88,11 @@ class ShardHost::Implementation {
       for (const auto& response : message.tunnel_statuses().record_responses()) {
         handle_record_response(response);
       }
+      if (message.tunnel_statuses().has_inventory())
+        handle_inventory(message.tunnel_statuses().inventory());
       services_.outbox.flush_messages();
+    } else if (message.has_node_status()) {
+      auditor_.handle_node_status(sender.incarnation, message.node_status());
     } else if (message.has_steer_acknowledgement()) {
       for (const auto& target : message.steer_acknowledgement().targets()) {
         handle_steer_acknowledgement(sender.incarnation, target);
@@ -132,7 +142,6 @@ class ShardHost::Implementation {
 
  private:
   struct Shard {
-    Lease lease;
     // An element is created on first use.
     absl::node_hash_map<TunnelIndex, TunnelLifecycle> tunnels;
   };
@@ -150,7 +159,7 @@ class ShardHost::Implementation {
     const std::optional<TunnelRecords> records = TunnelRecords::find(state_, index);
     if (!records) return std::nullopt;
     return RunningTunnel{shard->tunnels[index],
-                         {*records, services_, shard->lease, services_.controller.loop.get_time()}};
+                         {*records, services_, services_.controller.loop.get_time()}};
   }
 
   void schedule_tunnel(TunnelIndex index) {
@@ -196,22 +205,58 @@ class ShardHost::Implementation {
   }
 
   void handle_status(const proto::TunnelStatus& status) {
-    const std::optional<Shard>& shard = find_shard(status.tunnel_index());
-    if (!shard) return;
-    discard_if_obsolete(services_, shard->lease, status);
+    if (!find_shard(status.tunnel_index())) return;
+    discard_if_obsolete(services_, status);
     if (const std::optional<RunningTunnel> tunnel = find_tunnel(status.tunnel_index())) {
+      // A status of the placement's own epoch may be that of a takeover which is about to yield.
+      if (status.epoch() > tunnel->context.get_epoch()) follow_status(tunnel->context, status);
       tunnel->lifecycle.handle_status(tunnel->context, status);
     }
     schedule_tunnel(status.tunnel_index());
   }
 
+  void handle_inventory(const proto::NodeInventory& inventory) {
+    absl::flat_hash_set<std::pair<TunnelIndex, Epoch>> tenures;
+    for (const proto::TunnelStatus& status : inventory.tenures()) {
+      if (!find_shard(status.tunnel_index())) continue;
+      tenures.emplace(status.tunnel_index(), status.epoch());
+      discard_if_obsolete(services_, status);
+      if (const auto tunnel = find_tunnel(status.tunnel_index()))
+        follow_status(tunnel->context, status);
+    }
+    // The answer to a query says how far the worker has gone on.
+    const OwnerId owner = to_owner_id(inventory.owner());
+    if (!state_.is_owner_active(owner)) return;
+    for (const TunnelIndex index : services_.index.list_owner_tunnels(owner)) {
+      const proto::PlacementRecord& placement = *state_.placements.find_record(index);
+      if (!placement.is_active() || tenures.contains({index, placement.epoch()})) continue;
+      if (const auto tunnel = find_tunnel(index)) std::ignore = send_acquire(tunnel->context, {});
+    }
+  }
+
+  void follow_status(const TunnelContext& context, const proto::TunnelStatus& status) {
+    const WorkerId worker = to_worker_id(status.worker());
+    // A takeover that has inherited nothing counts only if the placement asks for it.
+    if (status.tunnel_uid() == context.tunnel.record.uid() &&
+        state_.is_owner_active(worker.owner) &&
+        (!status.is_takeover() || status.phase() == proto::TUNNEL_PHASE_ACTIVE)) {
+      follow_tenure(context, {worker, status.epoch(), status.lineage()});
+    }
+  }
+
+  void follow_tenure(const TunnelContext& context, const ReportedTenure& tenure) {
+    if (services_.placements.is_publishing(context.index)) return;
+    if (std::optional<proto::PlacementRecord> placement = revise_placement(context, tenure)) {
+      services_.telemetry.count_acquire("repair");
+      services_.placements.publish_record(context.index, std::move(*placement));
+    }
+  }
+
   void handle_standby_status(const proto::TunnelStatus& status) {
     const TunnelIndex index = status.tunnel_index();
-    const std::optional<Shard>& shard = find_shard(index);
-    if (!shard) return;
+    if (!find_shard(index)) return;
     if (status.sa_set_version() != 0 || !status.proposed_record_ids().empty()) {
-      wipe_copy_if_obsolete(services_, shard->lease, index, to_worker_id(status.worker()),
-                            status.epoch());
+      wipe_copy_if_obsolete(services_, index, to_worker_id(status.worker()), status.epoch());
     }
     const std::optional<RunningTunnel> tunnel = find_tunnel(index);
     if (!tunnel) return;
@@ -229,9 +274,21 @@ class ShardHost::Implementation {
 
   void handle_steer_acknowledgement(const IncarnationId& frontend,
                                     const proto::TunnelTarget& target) {
-    // It arrives once per front end, so it does not look up the tunnel's records.
+    // It arrives once per front end, so the usual one looks up only the placement.
     std::optional<Shard>& shard = find_shard(target.tunnel_index());
-    if (!shard) return;
+    const proto::PlacementRecord* placement = state_.placements.find_record(target.tunnel_index());
+    if (!shard || placement == nullptr) return;
+    const ReportedTenure tenure{to_worker_id(target.worker()), target.epoch()};
+    const bool is_standby = tenure.epoch == get_standby_epoch(*placement) &&
+                            tenure.worker == to_worker_id(placement->standby());
+    if (!is_standby && (tenure.epoch != placement->epoch() ||
+                        tenure.worker != to_worker_id(placement->worker()))) {
+      const std::optional<RunningTunnel> tunnel = find_tunnel(target.tunnel_index());
+      if (tunnel && tunnel->context.tunnel.record.uid() == target.tunnel_uid()) {
+        follow_tenure(tunnel->context, tenure);
+      }
+      return;
+    }
     const auto tunnel = shard->tunnels.find(target.tunnel_index());
     if (tunnel == shard->tunnels.end()) return;
     tunnel->second.handle_steer_acknowledgement(frontend, target.epoch());
@@ -338,16 +395,13 @@ class ShardHost::Implementation {
            state_.is_owner_active(to_owner_id(placement->standby().owner()));
   }
 
-  void schedule_unconverged_tunnels() {
-    for (const TunnelIndex index : unconverged_tunnels_) schedule_tunnel(index);
-  }
-
   const ClusterState& state_;
   ShardServices services_;
   RoutePublisher route_publisher_{services_.controller, services_.networks};
   TenantPacedQueue<TunnelIndex> fan_outs_{services_.controller.loop,
                                           [this] { services_.outbox.flush_messages(); }};
   IkeRouter router_;
+  InventoryAuditor auditor_{services_.controller};
   std::array<std::optional<Shard>, shard_count> shards_;
   absl::btree_set<TunnelIndex> unconverged_tunnels_;
   SecondaryIndex<Vni, TunnelIndex> closing_tunnels_;    // Deleted ones that only have IKE SAs left.
@@ -362,11 +416,11 @@ ShardHost::ShardHost(ControllerContext& context, AdminSubmitter submit_request)
 
 ShardHost::~ShardHost() = default;
 
-void ShardHost::start_shard(ShardIndex shard_index, Lease lease) {
-  implementation_->start_shard(shard_index, std::move(lease));
-}
+void ShardHost::start_shard(ShardIndex shard_index) { implementation_->start_shard(shard_index); }
 
 void ShardHost::stop_shard(ShardIndex shard_index) { implementation_->stop_shard(shard_index); }
+
+void ShardHost::schedule_unconverged_tunnels() { implementation_->schedule_unconverged_tunnels(); }
 
 void ShardHost::set_peers(const std::set<IncarnationId>& peers) {
   implementation_->get_services().placements.set_peers(peers);

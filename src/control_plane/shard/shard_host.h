@@ -11,11 +11,11 @@
 
 namespace ipsecgw {
 
-// Runs the control shards whose leases this controller holds: it places their tunnels on nodes and
+// Runs the control shards that this controller holds: it places their tunnels on nodes and
 // runs their IKE sessions. With or without a shard, it answers IKE_SA_INIT and routes every other
 // IKE message to the controller that holds the tunnel's shard.
 //
-// All durable state is in the store, so the host may be destroyed or paused at any point.
+// The nodes hold what runs, so the host may be destroyed or paused at any point.
 class ShardHost {
  public:
   // context.state must have had its first update. Must not be called from a table listener.
@@ -23,22 +23,21 @@ class ShardHost {
   ShardHost(ControllerContext& context, AdminSubmitter submit_request);
   ~ShardHost();
 
-  // Resumes every tunnel of the shard from its records. context.state must include the revision
-  // that granted lease. lease.epoch must be above that of every earlier call for the shard, whose
-  // lease it replaces. A table listener may call it.
-  void start_shard(ShardIndex shard_index, Lease lease);
-
-  // Does nothing unless the shard is running. A table listener may call it.
+  // Resumes every tunnel of the shard from its records. Another controller may run it too.
+  void start_shard(ShardIndex shard_index);
+  // Does nothing unless the shard is running.
   void stop_shard(ShardIndex shard_index);
+  // For a change outside the mirror's tables: of the front ends' liveness, or of the store's.
+  void schedule_unconverged_tunnels();
 
   // Names the other controllers, which get every placement and session that this one publishes.
   void set_peers(const std::set<IncarnationId>& peers);
 
-  // Handles TunnelStatuses, SteerAcknowledgement, route table requests, IkeDatagram and
+  // Handles TunnelStatuses, NodeStatus, SteerAcknowledgement, route table requests, IkeDatagram and
   // ShardMessage. Ignores the rest.
   void handle_message(const Member& sender, const proto::ControlMessage& message);
 
-  // A SignInAcceptor. It needs no lease.
+  // A SignInAcceptor. It needs no shard.
   [[nodiscard]] Expected<Transaction> accept_sign_in(const proto::TunnelRecord& tunnel,
                                                      const proto::AssignmentRecord& assignment,
                                                      const proto::ShardMessage& handshake);

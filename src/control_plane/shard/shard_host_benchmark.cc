@@ -61,7 +61,7 @@ struct MeteredCluster : ShardCluster {
   }
 
   void take_over_shards() {
-    grant_leases(ingress_controller);
+    grant_shards(ingress_controller);
     loop.run_for(2s);
   }
 

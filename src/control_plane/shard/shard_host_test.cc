@@ -155,12 +155,11 @@ TEST_P(ShardHostTest, CompletesIfTheControllerIsKilledAtAnyStep) {
   check_fault_at_each_step(&ShardCluster::replace_controller);
 }
 
-TEST_P(ShardHostTest, CompletesIfTheControllerLosesItsLeasesUnawareAtAnyStep) {
+TEST_P(ShardHostTest, CompletesIfTheControllerLosesItsShardsUnawareAtAnyStep) {
   check_fault_at_each_step([](ShardCluster& cluster) {
     cluster.controllers[0]->store.set_watch_delay(3s);
-    // A lease without a live holder fails the transactions that are in flight.
-    for (const ShardIndex index : {1, 2}) cluster.put_record(cluster.state.leases, index, {});
-    cluster.grant_leases(cluster.add_controller());
+    cluster.controllers[0]->follows_grants = false;
+    cluster.grant_shards(cluster.add_controller());
   });
 }
 

@@ -15,6 +15,7 @@
 #include "control_plane/shard/timeout_pacer.h"
 #include "control_plane/shard/tunnel_records.h"
 #include "control_plane/shard/work_queue.h"
+#include "control_plane/shard/worker_selector.h"
 #include "control_plane/store/controller_context.h"
 #include "control_plane/store/peer_address_filter.h"
 
@@ -47,6 +48,7 @@ struct ShardServices {
   ControllerContext& controller;
   LifetimeClock lifetime_clock{controller};
   PlacementIndex index;
+  WorkerSelector worker_selector{controller.state};
   NetworkIndex networks;
   CommandOutbox outbox;
   WorkQueue work_queue;
@@ -67,15 +69,12 @@ struct ShardServices {
 
 // Valid for one call, so that a tunnel keeps no reference and no copy of a record.
 struct TunnelContext : TunnelRecords {
-  // The result fails if the lease is lost, or if the tunnel is changed, deleted or replaced.
+  // The result fails if the tunnel is changed, deleted or replaced.
   [[nodiscard]] Transaction create_transaction() const {
-    Transaction transaction = lease.create_transaction();
-    transaction.conditions.push_back(state.tunnels.get_condition(index));
-    return transaction;
+    return {.conditions = {state.tunnels.get_condition(index)}};
   }
 
   ShardServices& services;
-  const Lease& lease;
   TimePoint current_time;
 };
 

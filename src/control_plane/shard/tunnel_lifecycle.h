@@ -11,7 +11,7 @@
 
 namespace ipsecgw {
 
-// Everything that a shard remembers of one tunnel during one lease. After each handle_ call, and
+// Everything that a shard remembers of one tunnel while it runs. After each handle_ call, and
 // each change of the tunnel's records, the caller schedules reconcile_records().
 class TunnelLifecycle {
  public:

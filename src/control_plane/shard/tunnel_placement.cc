@@ -13,6 +13,19 @@ bool is_lost(const TunnelContext& context, const proto::WorkerId& worker) {
   return get_owner_state(context.state, worker) == proto::OWNER_STATE_LOST;
 }
 
+bool is_publishing(const TunnelContext& context) {
+  return context.services.placements.is_publishing(context.index);
+}
+
+// The scheduler chooses better, so the shard does so only if the scheduler cannot.
+std::optional<WorkerId> select_target(const TunnelContext& context) {
+  const std::optional<WorkerId> target = context.choose_target();
+  if (target || context.assignment == nullptr || context.services.controller.is_store_reachable) {
+    return target;
+  }
+  return context.services.worker_selector.select_replacement(context.index);
+}
+
 }  // namespace
 
 TimePoint TunnelPlacement::reconcile_records(const TunnelContext& context,
@@ -20,7 +33,7 @@ TimePoint TunnelPlacement::reconcile_records(const TunnelContext& context,
   if (context.placement != nullptr) track_placement(context);
   const TimePoint move_deadline = change_target(context);
   if (!context.state.is_owner_active(progress_.target.owner)) return move_deadline;
-  return std::min({move_deadline, command_target(context),
+  return std::min({move_deadline, restart_acquire(context), command_target(context),
                    complete_acquire(context, is_activation_awaited), update_activation(context)});
 }
 
@@ -28,10 +41,15 @@ bool TunnelPlacement::handle_status(const TunnelContext& context,
                                     const proto::TunnelStatus& status) {
   // A standby is activated without reconcile_records().
   if (context.implied_acquire) track_placement(context);
-  if (status.epoch() != progress_.epoch || to_worker_id(status.worker()) != progress_.target) {
-    return false;
+  if (to_worker_id(status.worker()) != progress_.target) return false;
+  if (const Epoch fence = std::max(status.fence(), status.epoch());
+      status.phase() >= proto::TUNNEL_PHASE_RELEASED && fence >= progress_.epoch) {
+    progress_.refused_epoch = std::max(progress_.refused_epoch, fence);
+    progress_.refusal_deadline =
+        std::min(progress_.refusal_deadline, context.current_time + refusal_timeout);
   }
-  // RELEASED means that the store has a later acquire than the mirror. It supersedes ACTIVE.
+  if (status.epoch() != progress_.epoch) return false;
+  // RELEASED means that there is a later acquire than the mirror's. It supersedes ACTIVE.
   progress_.phase = std::max(progress_.phase, status.phase());
   progress_.is_takeover = status.is_takeover();
   if (status.phase() == proto::TUNNEL_PHASE_ACTIVE) {
@@ -62,7 +80,8 @@ bool TunnelPlacement::is_sa_set_installed(const TunnelRecords& records) const {
 
 void TunnelPlacement::track_placement(const TunnelContext& context) {
   const proto::PlacementRecord& placement = *context.placement;
-  if (placement.epoch() != progress_.epoch) {
+  if (placement.epoch() != progress_.epoch ||
+      to_worker_id(placement.worker()) != progress_.target) {
     progress_ = {.epoch = placement.epoch(),
                  .target = to_worker_id(placement.worker()),
                  .start_time = context.current_time};
@@ -72,20 +91,21 @@ void TunnelPlacement::track_placement(const TunnelContext& context) {
   }
   if (!placement.is_active()) return;
   for (const WorkerId& worker : std::exchange(progress_.undiscarded_workers, {})) {
-    send_discard(context.services, context.lease, context.index, worker, placement.epoch());
+    send_discard(context.services, context.index, worker, placement.epoch());
   }
-  if (!writer_.is_busy()) move_permit_.reset();
+  if (!is_publishing(context)) move_permit_.reset();
 }
 
 TimePoint TunnelPlacement::change_target(const TunnelContext& context) {
-  const std::optional<WorkerId> target = context.choose_target();
-  if (writer_.is_busy() || !target || *target == progress_.target) return no_deadline;
+  const std::optional<WorkerId> target = select_target(context);
+  if (is_publishing(context) || !target || *target == progress_.target) return no_deadline;
 
   ShardTelemetry& telemetry = context.services.telemetry;
-  CommitPriority priority = CommitPriority::normal;
   if (context.placement == nullptr) {
     telemetry.count_acquire("first_placement");
   } else if (context.state.is_owner_active(progress_.target.owner)) {
+    // The assignment may be older than the placement, until the store has returned the placement.
+    if (context.state.placements.find_entry(context.index)->is_unstored) return no_deadline;
     // Packets stay in order only if the source of a planned move is the one that is steered to.
     const TimePoint activation_deadline = progress_.start_time + activation_timeout;
     if (!context.placement->is_active() && context.current_time < activation_deadline) {
@@ -94,30 +114,33 @@ TimePoint TunnelPlacement::change_target(const TunnelContext& context) {
     move_permit_ = context.services.move_limiter.acquire_permit(*target, context.index);
     if (!move_permit_) return no_deadline;
     telemetry.count_acquire("move");
-    priority = CommitPriority::placement;
   } else {
     move_permit_.reset();
     if (is_lost(context, context.placement->worker())) {
       move_permit_ = context.services.move_limiter.acquire_recovery_permit(
           context.index, count_stored_packets(context.state, context.index));
       if (!move_permit_) return no_deadline;
-    } else {
-      priority = CommitPriority::failover;
     }
     telemetry.count_acquire("failover");
   }
-  commit_acquire(context, *target, priority);
+  context.services.placements.publish_record(context.index, context.create_acquire(*target));
   return no_deadline;
 }
 
-void TunnelPlacement::commit_acquire(const TunnelContext& context, const WorkerId& target,
-                                     CommitPriority priority) {
-  Transaction transaction = context.create_transaction();
-  transaction.priority = priority;
-  // The acquire precedes the target's failure in the store, so the scheduler sees it before it
-  // decides whether any placement still needs the target's record.
-  transaction.conditions.push_back(context.state.nodes.get_condition(target.owner));
-  commit_placement(context, std::move(transaction), context.create_acquire(target));
+TimePoint TunnelPlacement::restart_acquire(const TunnelContext& context) {
+  TimePoint deadline = progress_.refusal_deadline;
+  if (progress_.phase == proto::TUNNEL_PHASE_ACQUIRING && !context.placement->is_active()) {
+    // Each restart adds a predecessor.
+    const int exponent = std::clamp(context.placement->predecessors_size() - 1, 0, 8);
+    deadline = std::min(deadline, progress_.start_time + stall_timeout * (1 << exponent));
+  }
+  if (context.current_time < deadline) return deadline;
+  if (is_publishing(context)) return no_deadline;
+  proto::PlacementRecord acquire = context.create_acquire(progress_.target);
+  acquire.set_epoch(std::max(acquire.epoch(), progress_.refused_epoch + 1));
+  context.services.telemetry.count_acquire("repair");
+  context.services.placements.publish_record(context.index, std::move(acquire));
+  return no_deadline;
 }
 
 TimePoint TunnelPlacement::command_target(const TunnelContext& context) {
@@ -152,18 +175,17 @@ TimePoint TunnelPlacement::complete_acquire(const TunnelContext& context, bool i
   if (context.placement->is_active() || progress_.phase == proto::TUNNEL_PHASE_UNSPECIFIED) {
     return no_deadline;
   }
-  if (context.implied_acquire && !is_awaited && !has_unstored_lineage(context) &&
-      defer_write(context)) {
+  if (context.implied_acquire && !is_awaited && !has_new_lineage(context) && defer_write(context)) {
     return *progress_.deferred_write_time;
   }
   std::vector<IncarnationId> frontends =
-      context.services.index.list_group_frontends(context.network.record.frontend_group());
+      context.state.list_group_frontends(context.network.record.frontend_group());
   std::erase_if(frontends, [this](const IncarnationId& frontend) {
     return absl::c_linear_search(progress_.steered_frontends, frontend);
   });
   if (frontends.empty()) {
-    if (progress_.phase == proto::TUNNEL_PHASE_ACTIVE && !writer_.is_busy()) {
-      commit_activation(context);
+    if (progress_.phase == proto::TUNNEL_PHASE_ACTIVE && !is_publishing(context)) {
+      publish_activation(context);
     }
     return no_deadline;
   }
@@ -181,22 +203,23 @@ TimePoint TunnelPlacement::complete_acquire(const TunnelContext& context, bool i
 }
 
 TimePoint TunnelPlacement::update_activation(const TunnelContext& context) {
-  if (!context.placement->is_active() || writer_.is_busy()) return no_deadline;
-  if (has_unstored_lineage(context)) {
-    commit_activation(context);
+  if (!context.placement->is_active() || is_publishing(context)) return no_deadline;
+  if (has_new_lineage(context)) {
+    publish_activation(context);
     return no_deadline;
   }
-  if (context.choose_standby() == to_worker_id(context.placement->standby())) {
+  if (context.services.worker_selector.select_standby(context) ==
+      to_worker_id(context.placement->standby())) {
     progress_.deferred_write_time.reset();
     return no_deadline;
   }
   if (defer_write(context)) return *progress_.deferred_write_time;
-  commit_activation(context);
+  publish_activation(context);
   return no_deadline;
 }
 
-// The SAs of the former lineage are replaced only once the new one is stored.
-bool TunnelPlacement::has_unstored_lineage(const TunnelContext& context) const {
+// The SAs of the former lineage are replaced only once the placement names the new one.
+bool TunnelPlacement::has_new_lineage(const TunnelContext& context) const {
   return progress_.lineage != 0 && progress_.lineage != context.get_lineage();
 }
 
@@ -208,37 +231,18 @@ bool TunnelPlacement::defer_write(const TunnelContext& context) {
   return context.current_time < *progress_.deferred_write_time;
 }
 
-void TunnelPlacement::commit_activation(const TunnelContext& context) {
+void TunnelPlacement::publish_activation(const TunnelContext& context) {
   proto::PlacementRecord activation = *context.placement;
   activation.set_is_active(true);
   activation.clear_predecessors();
   if (progress_.lineage != 0) activation.set_lineage(progress_.lineage);
-  Transaction transaction = context.create_transaction();
-  // Packets flow already, so it yields to the remaining acquires of a failover. After a loss of
-  // counters, it must not overtake the sessions of the tunnels before it either.
-  const auto& predecessors = context.placement->predecessors();
-  if (context.placement->is_active() ||
-      (!predecessors.empty() && !is_lost(context, predecessors.rbegin()->worker()))) {
-    transaction.priority = CommitPriority::placement;
-  }
+  activation.set_version(activation.version() + 1);
   activation.clear_standby();
-  if (const WorkerId standby = context.choose_standby(); !standby.owner.is_zero()) {
+  if (const WorkerId standby = context.services.worker_selector.select_standby(context);
+      !standby.owner.is_zero()) {
     *activation.mutable_standby() = to_proto(standby);
-    // As for the target in commit_acquire().
-    transaction.conditions.push_back(context.state.nodes.get_condition(standby.owner));
   }
-  commit_placement(context, std::move(transaction), activation);
-}
-
-void TunnelPlacement::commit_placement(const TunnelContext& context, Transaction transaction,
-                                       const proto::PlacementRecord& placement) {
-  // Once the owner has failed, the next epoch is the standby's, and this write must not erase that.
-  if (context.placement != nullptr && context.placement->has_standby() &&
-      context.state.is_owner_active(progress_.target.owner)) {
-    transaction.conditions.push_back(context.state.nodes.get_condition(progress_.target.owner));
-  }
-  context.state.placements.add_put(transaction, context.index, placement);
-  writer_.commit_transaction(context, std::move(transaction));
+  context.services.placements.publish_record(context.index, std::move(activation));
 }
 
 }  // namespace ipsecgw

@@ -3,18 +3,19 @@
 
 #include <vector>
 
-#include "control_plane/shard/record_writer.h"
 #include "control_plane/shard/tunnel_context.h"
 
 namespace ipsecgw {
 
 // First placement, planned move and failover are the same steps:
 //
-//   store the acquire -> command the target -> steer the front ends to it once it buffers
-//     -> store the activation -> discard on the predecessors
+//   publish the acquire -> command the target -> steer the front ends to it once it buffers
+//     -> publish the activation -> discard on the predecessors
 //
 // The activation names a standby. A failover to it needs no first step, because the owner's failure
 // record implies the acquire, and the front ends switch to the standby by themselves.
+//
+// No step waits for the store.
 //
 // Each step is chosen from the records. This object only remembers what nodes and front ends have
 // confirmed, which a successor learns again by repeating the commands.
@@ -22,9 +23,13 @@ class TunnelPlacement {
  public:
   // A planned move waits this long at most for the previous acquire to be activated.
   static constexpr Duration activation_timeout = 2s;
-  // A write that no packet waits for is deferred at least this long. An outage has then ended, and
-  // the scheduler has usually named the next fallback, which the same write stores as the standby.
+  // A record that no packet waits for is deferred at least this long. An outage has then ended, and
+  // the scheduler has usually named the next fallback, which the same record names as the standby.
   static constexpr Duration deferred_write_delay = 400ms;
+  // Only another controller's acquire makes a target refuse or stall. If no report of that acquire
+  // arrives in this time, a new one starts. A claim of counters ends within stall_timeout.
+  static constexpr Duration refusal_timeout = 2s;
+  static constexpr Duration stall_timeout = 12s;
 
   // Takes the next steps, and returns the time at which to resend or retry. With
   // is_activation_awaited, the write of the activation is not deferred.
@@ -51,7 +56,7 @@ class TunnelPlacement {
     bool operator==(const CommandVersion&) const = default;
   };
 
-  // The progress of the stored acquire. Statuses may be reordered, so it only advances.
+  // The progress of the current acquire. Statuses may be reordered, so it only advances.
   struct Progress {
     Epoch epoch = 0;
     WorkerId target;
@@ -67,6 +72,9 @@ class TunnelPlacement {
     std::uint64_t received_sa_set_version = 0;
     Revision received_spec_revision = 0;
 
+    Epoch refused_epoch = 0;  // The target starts no epoch up to this one.
+    TimePoint refusal_deadline = no_deadline;
+
     ResendSchedule steer_schedule;
     std::vector<IncarnationId> steered_frontends;
     std::optional<TimePoint> deferred_write_time;
@@ -74,21 +82,17 @@ class TunnelPlacement {
 
   void track_placement(const TunnelContext& context);
   [[nodiscard]] TimePoint change_target(const TunnelContext& context);
-  void commit_acquire(const TunnelContext& context, const WorkerId& target,
-                      CommitPriority priority);
+  [[nodiscard]] TimePoint restart_acquire(const TunnelContext& context);
   [[nodiscard]] TimePoint command_target(const TunnelContext& context);
   [[nodiscard]] TimePoint complete_acquire(const TunnelContext& context, bool is_awaited);
   [[nodiscard]] TimePoint update_activation(const TunnelContext& context);
-  [[nodiscard]] bool has_unstored_lineage(const TunnelContext& context) const;
+  [[nodiscard]] bool has_new_lineage(const TunnelContext& context) const;
   // Returns true until progress_.deferred_write_time, which the first call sets.
   [[nodiscard]] bool defer_write(const TunnelContext& context);
-  void commit_activation(const TunnelContext& context);
-  void commit_placement(const TunnelContext& context, Transaction transaction,
-                        const proto::PlacementRecord& placement);
+  void publish_activation(const TunnelContext& context);
 
   Progress progress_;
   bool has_unreadable_sa_set_ = false;
-  RecordWriter writer_;
   MoveLimiter::Permit move_permit_;
 };
 

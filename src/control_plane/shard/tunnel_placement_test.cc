@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "control_plane/shard/testing/shard_cluster.h"
+#include "control_plane/store/first_epoch.h"
 
 namespace ipsecgw {
 namespace {
@@ -29,7 +30,7 @@ struct TunnelPlacementTest : ::testing::Test, ShardCluster {
 TEST_F(TunnelPlacementTest, PlacesNewTunnelAndThenSendsNothing) {
   create_tunnel(1);
   ASSERT_TRUE(wait_until_active_on(1, 0));
-  EXPECT_EQ(get_placement().epoch(), state.tunnels.find_entry(1)->create_revision);
+  EXPECT_EQ(get_placement().epoch(), get_first_epoch(state.tunnels.find_entry(1)->create_revision));
   EXPECT_EQ(nodes[0].tunnels[1].command.spec().network().vni(), vni);
 
   const Revision revision = state.get_revision();
@@ -194,7 +195,8 @@ TEST_F(TunnelPlacementTest, FailoverOfManyTunnelsIsBatchedAndNotLimited) {
   seal_node(0);
   loop.run_for(10ms);  // The store's latency allows two writes in sequence.
   for (TunnelIndex index = 1; index <= tunnel_count; ++index) ASSERT_TRUE(is_active_on(index, 1));
-  EXPECT_LE(nodes[1].received_messages.size(), tunnel_count / WorkQueue::max_batch_size + 1);
+  // The first and the last batch of commands may be partial.
+  EXPECT_LE(nodes[1].received_messages.size(), tunnel_count / WorkQueue::max_batch_size + 2);
 }
 
 TEST_F(TunnelPlacementTest, FailoverDoesNotWaitForAHungFrontend) {
@@ -228,33 +230,87 @@ TEST_F(TunnelPlacementTest, ReturnsToTheSourceIfTheTargetOfAMoveFails) {
   EXPECT_TRUE(wait_until_active_on(1, 0));
 }
 
-TEST_F(TunnelPlacementTest, DelayedAcquireNeverNamesAFailedTarget) {
-  create_tunnels(1);
-  const Epoch epoch = get_placement().epoch();
-  controllers[0]->store.set_call_policy([] { return MemoryStoreClient::CallBehavior{1s}; });
-  assign_tunnel(1, 2, 1);
-  loop.run_for(10ms);
-  fail_node(2);
+TEST_F(TunnelPlacementTest, FailsOverInTurnWithoutTheStoreAndStaysWhenItReturns) {
+  for (std::size_t node = 0; node < node_count; ++node) {
+    proto::NodeRecord record = *state.nodes.find_record(get_worker(node).owner);
+    record.mutable_node()->set_failure_domain(std::to_string(node));
+    put_record(state.nodes, get_worker(node).owner, record);
+  }
+  TestPeer& peer = connect_tunnel(1);
+  set_store_reachable(0, false);
+  ClusterState& mirror = controllers[0]->state;
+  for (const std::size_t node : {0, 1}) {
+    EXPECT_EQ(to_worker_id(mirror.placements.find_record(1)->standby()), get_worker(node + 1));
+    nodes[node].is_paused = true;
+    proto::NodeRecord failure;
+    failure.set_state(proto::OWNER_STATE_FAILED);
+    mirror.nodes.apply_unstored(get_worker(node).owner, failure);
+    loop.run_for(1s);
+    EXPECT_EQ(nodes[node + 1].tunnels[1].phase, proto::TUNNEL_PHASE_ACTIVE);
+    EXPECT_EQ(to_worker_id(frontends[0].targets[1].worker()), get_worker(node + 1));
+  }
+  const Epoch epoch = mirror.placements.find_record(1)->epoch();
+
+  set_store_reachable(0, true);
   loop.run_for(5s);
   EXPECT_EQ(get_placement().epoch(), epoch);
-  EXPECT_EQ(get_metric("ipsecgw_shard_transactions_total", "conflict"), 1);
+  EXPECT_TRUE(is_active_on(1, 2) && have_same_child(1, peer));
 }
 
-TEST_F(TunnelPlacementTest, DelayedWriteNeverReplacesTheStandbyOfAFailedOwner) {
+TEST_F(TunnelPlacementTest, SuccessorAdoptsAMoveThatWasNeverStored) {
+  const TestPeer& peer = connect_tunnel(1);
+  const TenureId lineage = get_placement().lineage();
+  set_store_reachable(0, false);
+  proto::PlacementRecord acquire = TunnelRecords::find(state, 1)->create_acquire(get_worker(2));
+  controllers[0]->state.placements.apply_unstored(1, acquire);
+  loop.run_for(1s);
+  ASSERT_EQ(nodes[0].tunnels[1].phase, proto::TUNNEL_PHASE_DISCARDED);
+  replace_controller();
+
+  nodes[2].broadcast_inventory(get_worker(2).owner);
+  loop.run_for(1s);
+
+  // It then follows the assignment, with the counters of the adopted tenure.
+  EXPECT_GT(get_placement().epoch(), acquire.epoch());
+  EXPECT_EQ(get_placement().lineage(), lineage);
+  EXPECT_TRUE(is_active_on(1, 0) && have_same_child(1, peer));
+}
+
+TEST_F(TunnelPlacementTest, StartsANewEpochIfTheWorkerHasDiscardedTheTunnel) {
   create_tunnels(1);
-  controllers[0]->store.set_call_policy([] { return MemoryStoreClient::CallBehavior{1s}; });
-  assign_tunnel(1, 0, 2);
-  loop.run_for(TunnelPlacement::deferred_write_delay + 100ms);
-  proto::NodeRecord owner = *state.nodes.find_record(get_worker(0).owner);
-  owner.set_state(proto::OWNER_STATE_FAILED);
-  owner.set_activates_standbys(true);
-  put_record(state.nodes, get_worker(0).owner, owner);
-  loop.run_for(5s);
-  EXPECT_EQ(to_worker_id(get_placement().worker()), get_worker(1));
-  EXPECT_EQ(get_metric("ipsecgw_shard_transactions_total", "conflict"), 1);
+  const Epoch fence = get_placement().epoch() + 10;
+  nodes[0].tunnels[1].phase = proto::TUNNEL_PHASE_DISCARDED;
+  nodes[0].tunnels[1].fence = fence;
+
+  nodes[0].broadcast_inventory(get_worker(0).owner);
+  loop.run_for(TunnelPlacement::refusal_timeout + 100ms);
+
+  EXPECT_GT(get_placement().epoch(), fence);
+  EXPECT_TRUE(is_active_on(1, 0));
 }
 
-TEST_F(TunnelPlacementTest, KeepsTheCountersOfAPredecessorUntilTheActivationIsStored) {
+TEST_F(TunnelPlacementTest, TwoControllersThatStartOneEpochOnTwoWorkersConverge) {
+  const TestPeer& peer = connect_tunnel(1);
+  controllers[0]->follows_grants = false;
+  grant_shards(add_controller());
+  for (const std::size_t index : {0, 1}) {
+    set_store_reachable(index, false);
+    controllers[index]->state.placements.apply_unstored(
+        1, TunnelRecords::find(state, 1)->create_acquire(get_worker(index + 1)));
+  }
+  loop.run_for(5s);
+  const Epoch epoch = frontends[0].targets[1].epoch();
+  loop.run_for(1min);
+  EXPECT_EQ(frontends[0].targets[1].epoch(), epoch);
+  EXPECT_EQ(to_worker_id(frontends[0].targets[1].worker()), get_worker(2));
+  EXPECT_EQ(nodes[2].tunnels[1].phase, proto::TUNNEL_PHASE_ACTIVE);
+  EXPECT_EQ(nodes[1].tunnels[1].phase, proto::TUNNEL_PHASE_DISCARDED);
+
+  for (const std::size_t index : {0, 1}) set_store_reachable(index, true);
+  EXPECT_TRUE(wait_until_active_on(1, 0) && wait_until_same_child(1, peer));
+}
+
+TEST_F(TunnelPlacementTest, KeepsTheCountersOfAPredecessorUntilEveryFrontendSteersToTheTarget) {
   create_tunnels(1);
   frontends[1].is_paused = true;
   assign_tunnel(1, 2, 1);
@@ -263,15 +319,20 @@ TEST_F(TunnelPlacementTest, KeepsTheCountersOfAPredecessorUntilTheActivationIsSt
   EXPECT_EQ(nodes[0].tunnels[1].phase, proto::TUNNEL_PHASE_RELEASED);
 }
 
-TEST_F(TunnelPlacementTest, ControllerThatLostItsLeaseWritesNothing) {
+TEST_F(TunnelPlacementTest, ControllerWithAnOldAssignmentMovesNoTunnelBack) {
   create_tunnels(1);
-  controllers[0]->lease_subscription.reset();
-  grant_leases(add_controller());
-  controllers[1].reset();
+  controllers[0]->follows_grants = false;
+  set_store_reachable(0, false);
+  grant_shards(add_controller());
+  controllers[1]->host->set_peers({controllers[0]->transport->get_local_member().incarnation});
   assign_tunnel(1, 2, 1);
-  loop.run_for(100ms);
-  EXPECT_TRUE(is_active_on(1, 0));
-  EXPECT_GT(get_metric("ipsecgw_shard_transactions_total", "conflict"), 0);
+  ASSERT_TRUE(wait_until_active_on(1, 2));
+  const Epoch epoch = get_placement().epoch();
+
+  loop.run_for(1min);
+
+  EXPECT_EQ(controllers[0]->state.placements.find_record(1)->epoch(), epoch);
+  EXPECT_TRUE(is_active_on(1, 2));
 }
 
 TEST_F(TunnelPlacementTest, SuccessorSendsKeysOnlyToANodeThatLacksThem) {

@@ -8,7 +8,7 @@ namespace ipsecgw {
 // Until then, the tunnel's session initiates handshakes.
 class TunnelReconnection {
  public:
-  // From the start of the lease. strongSwan and Libreswan have reconnected by themselves by then.
+  // From the start of the shard. strongSwan and Libreswan have reconnected by themselves by then.
   static constexpr Duration timeout = 5min;
 
   // Returns the time at which to call it again, or no_deadline.

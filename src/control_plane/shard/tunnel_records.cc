@@ -1,5 +1,6 @@
 #include "control_plane/shard/tunnel_records.h"
 
+#include "control_plane/store/first_epoch.h"
 #include "control_plane/store/target_worker.h"
 #include "shared/common/proto_conversion.h"
 
@@ -7,10 +8,11 @@ namespace ipsecgw {
 namespace {
 
 proto::PlacementRecord create_next_acquire(const proto::PlacementRecord& placement,
-                                           const WorkerId& target) {
+                                           const WorkerId& target, Epoch epoch) {
   proto::PlacementRecord acquire;
   *acquire.mutable_worker() = to_proto(target);
-  acquire.set_epoch(placement.epoch() + 1);
+  acquire.set_epoch(epoch);
+  acquire.set_version(1);
   acquire.set_lineage(placement.lineage());
   *acquire.mutable_predecessors() = placement.predecessors();
   proto::Predecessor& latest = *acquire.add_predecessors();
@@ -20,7 +22,8 @@ proto::PlacementRecord create_next_acquire(const proto::PlacementRecord& placeme
 }
 
 proto::PlacementRecord create_standby_acquire(const proto::PlacementRecord& placement) {
-  return create_next_acquire(placement, to_worker_id(placement.standby()));
+  return create_next_acquire(placement, to_worker_id(placement.standby()),
+                             get_standby_epoch(placement));
 }
 
 const proto::NodeRecord* find_owner_record(const ClusterState& state,
@@ -62,7 +65,7 @@ std::optional<TunnelRecords> TunnelRecords::find(const ClusterState& state, Tunn
 }
 
 Epoch TunnelRecords::get_epoch() const {
-  return placement != nullptr ? placement->epoch() : static_cast<Epoch>(tunnel.create_revision);
+  return placement != nullptr ? placement->epoch() : get_first_epoch(tunnel.create_revision);
 }
 
 TenureId TunnelRecords::get_lineage() const {
@@ -80,8 +83,8 @@ SaOrigin TunnelRecords::get_child_origin() const {
   if (placement != nullptr && !is_target_lost(*this)) return {get_lineage(), serial_number};
   // The next acquire starts a lineage.
   const std::optional<WorkerId> target = choose_target();
-  const Epoch epoch = get_epoch() + (placement != nullptr ? 1 : 0);
-  return {target ? make_tenure_id(*target, index, epoch) : 0, serial_number};
+  return {target ? make_tenure_id(*target, index, create_acquire(*target).epoch()) : 0,
+          serial_number};
 }
 
 Revision TunnelRecords::get_settings_revision() const {
@@ -110,27 +113,21 @@ std::optional<WorkerId> TunnelRecords::choose_target() const {
   return select_target_worker(state, *assignment, placement);
 }
 
-WorkerId TunnelRecords::choose_standby() const {
-  if (assignment == nullptr) return {};
-  const WorkerId fallback = to_worker_id(assignment->fallback());
-  const bool is_usable = state.is_owner_active(fallback.owner) &&
-                         fallback.owner != to_owner_id(placement->worker().owner());
-  return is_usable ? fallback : WorkerId{};
-}
-
 proto::PlacementRecord TunnelRecords::create_acquire(const WorkerId& target) const {
   if (placement == nullptr) {
     proto::PlacementRecord acquire;
     *acquire.mutable_worker() = to_proto(target);
     acquire.set_epoch(get_epoch());
+    acquire.set_version(1);
     acquire.set_lineage(make_tenure_id(target, index, get_epoch()));
     return acquire;
   }
-  // The owner's record is damaged, so it is unknown whether the standby has acquired the tunnel.
-  if (placement->has_standby() && find_owner_record(state, *placement) == nullptr) {
-    return create_next_acquire(create_standby_acquire(*placement), target);
-  }
-  return create_next_acquire(*placement, target);
+  if (!placement->has_standby()) return create_next_acquire(*placement, target, get_epoch() + 1);
+  // The standby may start its epoch at any time. If the owner has no record, it may have done so.
+  return create_next_acquire(find_owner_record(state, *placement) != nullptr
+                                 ? *placement
+                                 : create_standby_acquire(*placement),
+                             target, get_standby_epoch(*placement) + 1);
 }
 
 bool TunnelRecords::is_placement_converged() const {

@@ -1,4 +1,4 @@
-// The stored records of one tunnel, and the placement decisions that follow from them alone.
+// The records of one tunnel, and the placement decisions that follow from them alone.
 #pragma once
 
 #include <memory>
@@ -31,9 +31,6 @@ struct TunnelRecords {
   [[nodiscard]] const proto::NodeDescriptor* find_standby_node() const;
   // Returns the worker that should hold the tunnel, or nullopt if no candidate's owner is active.
   [[nodiscard]] std::optional<WorkerId> choose_target() const;
-  // Returns the standby that the placement should name, or a WorkerId of zero if there is none.
-  // Requires a placement.
-  [[nodiscard]] WorkerId choose_standby() const;
 
   // Returns the next placement. Its predecessors are all tenures that may have started
   // since the last recorded activation.
@@ -54,7 +51,7 @@ struct TunnelRecords {
   const proto::AssignmentRecord* assignment;
   const proto::PlacementRecord* placement;  // implied_acquire, if that is set.
   // The acquire by the stored placement's standby, which its owner's failure record stands for.
-  // Every mirror that has that record derives the same one, so it is as binding as a stored one.
+  // Every mirror that has that record derives the same one, so it needs no publication.
   std::shared_ptr<const proto::PlacementRecord> implied_acquire;
 };
 

@@ -21,7 +21,7 @@ TimePoint TunnelRemoval::reconcile_records(const TunnelContext& context, bool ke
   }
   if (discard_schedule_.start_attempt(context.current_time)) {
     for (const WorkerId& worker : holders) {
-      send_discard(context.services, context.lease, context.index, worker, context.get_epoch() + 1);
+      send_discard(context.services, context.index, worker, context.get_epoch() + 1);
     }
   }
   return discard_schedule_.get_deadline();
@@ -37,7 +37,7 @@ void TunnelRemoval::handle_status(const TunnelRecords& records, const proto::Tun
 
 void TunnelRemoval::delete_records(const TunnelContext& context, bool keeps_session) {
   if (keeps_session && context.assignment == nullptr && context.placement == nullptr) return;
-  Transaction transaction = context.lease.create_transaction();
+  Transaction transaction = context.create_transaction();
   context.state.assignments.add_delete(transaction, context.index);
   context.state.placements.add_delete(transaction, context.index);
   context.state.reconnections.add_delete(transaction, context.index);

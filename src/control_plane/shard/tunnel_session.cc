@@ -63,7 +63,7 @@ Expected<TunnelSession::Step> TunnelSession::create_message_step(
   if (message.half_open_sa().empty()) {
     ASSIGN_OR_RETURN(const ike::Header header, ike::parse_header(datagram.payload));
     const auto* frontend =
-        context.state.frontends.find_record(to_incarnation_id(message.datagram().frontend()));
+        context.state.find_frontend(to_incarnation_id(message.datagram().frontend()));
     const std::string& group = context.network.record.frontend_group();
     if (!header.is_response && frontend != nullptr && !group.empty() &&
         frontend->group().name() != group) {
@@ -546,14 +546,13 @@ void TunnelSession::release_datagrams(const TunnelContext& context, bool is_sa_s
 void TunnelSession::send_datagram(const TunnelContext& context,
                                   const ike::Datagram& datagram) const {
   const ControllerContext& controller = context.services.controller;
-  if (is_response(datagram) &&
-      context.state.frontends.find_entry(last_ingress_frontend_) != nullptr) {
+  if (is_response(datagram) && context.state.find_frontend(last_ingress_frontend_) != nullptr) {
     send_ike_datagram(controller.transport, last_ingress_frontend_, datagram);
     return;
   }
   const bool uses_former_group =
       former_group_ && former_group_->address == datagram.path.local.address;
-  const std::vector<IncarnationId> frontends = context.services.index.list_group_frontends(
+  const std::vector<IncarnationId> frontends = context.state.list_group_frontends(
       uses_former_group ? former_group_->name : context.network.record.frontend_group());
   if (frontends.empty()) return;
   // Each retransmission takes the next front end, since one may hang or have lost its outside link.

@@ -12,18 +12,17 @@ TimePoint TunnelStandby::reconcile_records(const TunnelContext& context) {
   const WorkerId worker = needs_copy ? to_worker_id(context.placement->standby()) : WorkerId{};
   const Epoch epoch = needs_copy ? get_standby_epoch(*context.placement) : 0;
   if (worker != worker_ || epoch != epoch_) {
-    wipe_copy_if_obsolete(context.services, context.lease, context.index, worker_, epoch_);
+    wipe_copy_if_obsolete(context.services, context.index, worker_, epoch_);
     *this = {};
     worker_ = worker;
     epoch_ = epoch;
+    min_revision_ = context.state.get_revision();
   }
   if (!needs_copy) return no_deadline;
 
-  // A wipe may be in flight for a copy that is older than the placement.
   const CopyVersion version{
       context.session.sa_set_version(),
-      std::max(context.services.networks.get_spec_revision(context, *node),
-               context.state.placements.find_entry(context.index)->mod_revision)};
+      std::max(context.services.networks.get_spec_revision(context, *node), min_revision_)};
   if (std::exchange(required_, version) != version) {
     const Duration phase = context.current_time.time_since_epoch() % batch_interval;
     schedule_ = ResendSchedule(context.current_time - phase + batch_interval);

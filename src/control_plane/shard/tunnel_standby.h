@@ -32,6 +32,7 @@ class TunnelStandby {
 
   WorkerId worker_;
   Epoch epoch_ = 0;
+  Revision min_revision_ = 0;  // A wipe may be in flight for an older copy.
   CopyVersion required_;
   CopyVersion confirmed_;
   ResendSchedule schedule_;

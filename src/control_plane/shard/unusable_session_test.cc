@@ -26,7 +26,7 @@ struct UnusableSessionTest : testing::Test, ShardCluster {
   // The first controller keeps the IKE ingress and its half-open SAs.
   void store_record_and_move_shards() {
     put_record(state.sessions, TunnelIndex{1}, record);
-    grant_leases(add_controller());
+    grant_shards(add_controller());
     loop.run_for(1s);
   }
 

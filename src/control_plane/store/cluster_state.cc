@@ -170,6 +170,7 @@ ClusterState::ClusterState()
       endpoints("endpoints", make_name_indexer(endpoints_by_name_)) {
   tables_ = {&cluster,
              &leases,
+             &controller_roster,
              &nodes,
              &deleted_owners,
              &node_settings,
@@ -242,6 +243,27 @@ std::size_t ClusterState::count_damaged_records() const {
   std::size_t record_count = 0;
   for (const TableUpdater* table : tables_) record_count += table->count_damaged_records();
   return record_count;
+}
+
+const proto::FrontendRecord* ClusterState::find_frontend(const IncarnationId& incarnation) const {
+  const auto provisional = provisional_frontends.find(incarnation);
+  return provisional != provisional_frontends.end() ? &provisional->second
+                                                    : frontends.find_record(incarnation);
+}
+
+std::vector<IncarnationId> ClusterState::list_group_frontends(const std::string& group) const {
+  std::vector<IncarnationId> members;
+  for (const auto& [incarnation, entry] : frontends.get_entries()) {
+    if (entry.record.group().name() == group && !silent_frontends.contains(incarnation)) {
+      members.push_back(incarnation);
+    }
+  }
+  for (const auto& [incarnation, record] : provisional_frontends) {
+    if (record.group().name() == group && frontends.find_entry(incarnation) == nullptr) {
+      members.push_back(incarnation);
+    }
+  }
+  return members;
 }
 
 bool ClusterState::is_owner_active(const OwnerId& owner) const {

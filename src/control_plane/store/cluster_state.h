@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "control_plane/store/shard_table.h"
 #include "control_plane/store/table.h"
 #include "control_plane/store/transit_prefixes.h"
 #include "proto/admin.pb.h"
@@ -37,9 +38,9 @@ struct QualifiedName {
 // The tables that describe running processes and SAs. A backup omits them, and a new cluster
 // generation starts without them. "clients" holds the keys of the store client itself.
 inline constexpr auto generation_table_names = std::to_array<std::string_view>(
-    {"clients", "deleted_owners", "endpoint_events", "free_capacity", "frontends",
-     "handshake_claims", "leases", "nodes", "password_throttles", "placements", "pool_load",
-     "request_batch", "sessions", "transfer_groups", "tunnel_events"});
+    {"clients", "controller_roster", "deleted_owners", "endpoint_events", "free_capacity",
+     "frontends", "handshake_claims", "leases", "nodes", "password_throttles", "placements",
+     "pool_load", "request_batch", "sessions", "transfer_groups", "tunnel_events"});
 
 // Code reads this copy, and changes it by committing a transaction whose conditions name the
 // records that the decision depends on. The copy may lag, and then the transaction conflicts.
@@ -78,11 +79,16 @@ class ClusterState {
   }
   [[nodiscard]] const TransitPrefixes& get_transit_prefixes() const { return transit_prefixes_; }
 
+  // Returns null unless the front end is stored or provisional.
+  [[nodiscard]] const proto::FrontendRecord* find_frontend(const IncarnationId& incarnation) const;
+  // Returns those of group that are stored and not silent, or provisional.
+  [[nodiscard]] std::vector<IncarnationId> list_group_frontends(const std::string& group) const;
   [[nodiscard]] bool is_owner_active(const OwnerId& owner) const;
   [[nodiscard]] bool is_node_draining(const std::string& node_name) const;
 
   Table<std::string, proto::ClusterRecord> cluster{"cluster"};  // One record, with an empty key.
   Table<std::uint32_t, proto::LeaseRecord> leases{"leases"};
+  Table<std::string, proto::ControllerRosterRecord> controller_roster{"controller_roster"};
   Table<OwnerId, proto::NodeRecord> nodes{"nodes"};
   // By node name, the last owner whose record was deleted. "The record is absent" is true again
   // after a deletion, so an admission also compares this key, or a late copy would revive the
@@ -120,6 +126,12 @@ class ClusterState {
   Table<std::string, proto::TunnelRecord> deleted_tunnels{"deleted_tunnels"};
   Table<std::uint32_t, proto::UsageIndexRecord> usage_index{"usage_index"};
   Table<std::string, proto::UsageStatusRecord> usage_status{"usage_status"};
+
+  // The rest is what this controller has heard from other processes, and is never stored.
+  ShardTable shard_holders;
+  std::set<IncarnationId> silent_frontends;  // Of `frontends`.
+  // They have restarted while the scheduler could not admit them.
+  std::map<IncarnationId, proto::FrontendRecord> provisional_frontends;
 
  private:
   std::vector<TableUpdater*> tables_;

@@ -21,11 +21,12 @@ struct ControllerContext {
   const MasterKey& master_key;
   PeerAddressRules peer_address_rules{};
   std::size_t configured_controller_count = 1;
+  bool is_store_reachable = true;  // By the latest probe, which is at most a second old.
   // Whether this controller has stopped hearing a member. It is for status reports only.
   std::function<bool(const IncarnationId&)> is_member_silent = [](const auto&) { return false; };
 };
 
-// The right to run one shard or the scheduler. When the holder's logic is constructed, the state
+// The right to run the scheduler. When the holder's logic is constructed, the state
 // includes the takeover, and so every write of earlier holders. The lease can be lost at any time
 // without the holder knowing, so each of its transactions must include condition.
 struct Lease {
@@ -35,6 +36,6 @@ struct Lease {
   [[nodiscard]] Transaction create_transaction() const { return {.conditions = {condition}}; }
 };
 
-inline constexpr std::uint32_t scheduler_lease_index = shard_count;
+inline constexpr std::uint32_t scheduler_lease_index = 256;  // Its key in the store.
 
 }  // namespace ipsecgw

@@ -1,5 +1,6 @@
 #include "control_plane/store/damaged_records.h"
 
+#include "control_plane/store/first_epoch.h"
 #include "shared/common/message_validation.h"
 
 namespace ipsecgw {
@@ -49,10 +50,10 @@ bool fill_substitute(TunnelIndex /*index*/, Revision /*revision*/,
   return true;
 }
 
-// The worker has no node record, so its counters are lost. No epoch exceeds revision, so every
-// stored child SA is discarded.
+// The worker has no node record, so its counters are lost. Its epoch is above every earlier
+// one.
 bool fill_substitute(TunnelIndex /*index*/, Revision revision, proto::PlacementRecord& placement) {
-  placement.set_epoch(revision);
+  placement.set_epoch(get_first_epoch(revision));
   return true;
 }
 

@@ -12,26 +12,27 @@ namespace ipsecgw {
 namespace {
 
 constexpr int max_pass_count = 20;
-// A controller that has just stopped holds its leases until the others take them over.
+// A controller that has just stopped stays in the roster until the scheduler misses it.
 constexpr Duration takeover_timeout = 5s;
 constexpr Duration rotation_poll_interval = 250ms;
 
 Expected<void> check_controllers_have_key(const ClusterState& state, const StoreUpdate& snapshot,
                                           const MasterKey& master_key) {
-  std::set<IncarnationId> holders;
-  for (const auto& [index, lease] : state.leases.get_entries()) {
-    holders.insert(to_incarnation_id(lease.record.holder()));
+  std::set<IncarnationId> controllers;
+  if (const proto::ControllerRosterRecord* roster = state.controller_roster.find_record("")) {
+    for (const proto::Id128& id : roster->controllers()) controllers.insert(to_incarnation_id(id));
   }
-  const auto missing_count = std::ranges::count_if(holders, [&](const IncarnationId& holder) {
-    const StoreWrite announcement =
-        make_key_announcement(/*controller_name=*/"", holder, master_key);
-    return std::ranges::count(snapshot.events, announcement.value, &StoreEvent::value) == 0;
-  });
+  const auto missing_count =
+      std::ranges::count_if(controllers, [&](const IncarnationId& controller) {
+        const StoreWrite announcement =
+            make_key_announcement(/*controller_name=*/"", controller, master_key);
+        return std::ranges::count(snapshot.events, announcement.value, &StoreEvent::value) == 0;
+      });
   if (missing_count == 0) return {};
   return make_field_error(
       ErrorCode::failed_precondition, "master_key_file",
       "{} of {} running controllers lack its last key; give them the file and restart them",
-      missing_count, holders.size());
+      missing_count, controllers.size());
 }
 
 struct RotationPass {

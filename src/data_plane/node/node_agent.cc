@@ -164,9 +164,7 @@ void NodeAgent::send_worker_directive() {
 
 template <typename Command>
 bool NodeAgent::accept_command(const IncarnationId& controller, const Command& command) {
-  ShardHolder& holder = shard_holders_[get_shard_index(command.tunnel_index())];
-  if (command.shard_epoch() < holder.shard_epoch) return false;
-  holder = {command.shard_epoch(), controller};
+  shard_holders_[get_shard_index(command.tunnel_index())] = controller;
   const WorkerId worker = to_worker_id(command.worker());
   return worker.owner == owner_.id && worker.index < workers_.size();
 }
@@ -193,6 +191,10 @@ void NodeAgent::handle_commands(const IncarnationId& controller,
     if (std::optional<SharedRoutes> routes = route_cache_.resolve_routes(controller, command)) {
       batches[command.worker().index()].acquires.push_back({command, std::move(*routes)});
     }
+  }
+  if (commands.requests_inventory()) {
+    *answer.mutable_tunnel_statuses()->mutable_inventory() =
+        owner_.inventory.list_tenures(owner_.id);
   }
   if (answer.has_tunnel_statuses()) transport_.send_message(controller, std::move(answer));
   for (const proto::DiscardCommand& command : commands.discards()) {
@@ -270,6 +272,7 @@ void NodeAgent::send_node_status() {
   status.set_directive_revision(owner_.directive_revision);
   status.set_sequence_number(++status_count_);
   *status.mutable_history_mark() = history_mark_;
+  status.set_tenure_digest(owner_.inventory.get_digest());
   status.set_has_former_owner(has_former_owner_);
   owner_.has_reported_traffic = traffic_.has_unstored_traffic();
   status.set_has_unstored_traffic(owner_.has_reported_traffic);
@@ -379,8 +382,9 @@ void NodeAgent::collect_traffic(const TrafficBatch& batch) {
 void NodeAgent::send_tunnel_statuses(StatusBatch statuses) {
   std::map<IncarnationId, proto::ControlMessage> messages;
   for (proto::TunnelStatus& status : statuses.answers) {
-    const ShardHolder& holder = shard_holders_[get_shard_index(status.tunnel_index())];
-    *messages[holder.controller].mutable_tunnel_statuses()->add_statuses() = std::move(status);
+    owner_.inventory.apply_status(status);
+    const IncarnationId& holder = shard_holders_[get_shard_index(status.tunnel_index())];
+    *messages[holder].mutable_tunnel_statuses()->add_statuses() = std::move(status);
   }
   for (auto& [controller, message] : messages) {
     transport_.send_message(controller, std::move(message));

@@ -8,6 +8,7 @@
 #include "data_plane/node/crash_detector.h"
 #include "data_plane/node/failover_agent.h"
 #include "data_plane/node/route_cache.h"
+#include "data_plane/node/tenure_inventory.h"
 #include "data_plane/node/traffic_reporter.h"
 #include "data_plane/node/worker_host.h"
 #include "shared/common/event_loop.h"
@@ -60,11 +61,7 @@ class NodeAgent {
     proto::NodeDemand unsent_demand;
     bool has_reported_traffic = false;  // has_unstored_traffic of the latest status.
     StandbyCopies standby_copies;
-  };
-
-  struct ShardHolder {
-    Epoch shard_epoch = 0;
-    IncarnationId controller;
+    TenureInventory inventory;
   };
 
   void handle_directive(const IncarnationId& scheduler, const proto::NodeDirective& directive);
@@ -110,7 +107,7 @@ class NodeAgent {
   IncarnationId scheduler_;  // The sender of the newest directive. Each new scheduler sends one.
   WitnessReport witness_report_;
   CrashDetector crash_detector_;
-  std::array<ShardHolder, shard_count> shard_holders_;
+  std::array<IncarnationId, shard_count> shard_holders_;  // The senders of the latest commands.
   RouteCache route_cache_{loop_, transport_};
   proto::HistoryMark history_mark_;
   std::set<IncarnationId> informed_controllers_;  // They have been sent history_mark_.

@@ -93,13 +93,19 @@ TEST_F(NodeAgentTest, FailedOwnerLeavesNoCountsToItsSuccessor) {
   EXPECT_FALSE(get_status(0).has_unstored_traffic());
 }
 
-TEST_F(NodeAgentTest, RefusesCommandOfStaleShardEpoch) {
+TEST_F(NodeAgentTest, StatusHasTheDigestOfTheRunningTenures) {
+  const auto get_tenure = [&](std::size_t node) {
+    return make_tenure_id(get_worker(node), command.tunnel_index(), command.epoch());
+  };
   place_tunnel(get_worker(0));
-  command.set_shard_epoch(command.shard_epoch() - 1);
-  send_discard(get_worker(0), command.epoch() + 1);
-  loop.run_for(settle_time);
-  send_inbound(1);
-  EXPECT_THAT(collect_delivered_ids(), ElementsAre(1));
+  loop.run_for(1s);
+  EXPECT_EQ(get_status(0).tenure_digest(), get_tenure(0));
+
+  move_tunnel(get_worker(1));
+  loop.run_for(1s);
+
+  EXPECT_EQ(get_status(0).tenure_digest(), 0U);
+  EXPECT_EQ(get_status(1).tenure_digest(), get_tenure(1));
 }
 
 TEST_F(NodeAgentTest, ReportsSilenceAndFailsProbesWithoutQuorum) {

@@ -49,7 +49,12 @@ void TransferDriver::handle_acquire(const proto::AcquireCommand& command,
   if (to_worker_id(command.worker()) != worker_) return;
   if (command.spec().has_network()) start_acquire(command, current_time);
   HostedTunnel* tunnel = tunnels_.find_tunnel(command.tunnel_index());
-  if (tunnel == nullptr || tunnel->uid != command.spec().tunnel_uid()) return;
+  if (tunnel == nullptr || tunnel->uid != command.spec().tunnel_uid()) {
+    // The sender has missed a later placement.
+    const Epoch fence = tunnels_.get_ownership(command.tunnel_index()).get_fence();
+    if (fence >= command.epoch()) reporter_.report_discard(command.tunnel_index(), fence);
+    return;
+  }
 
   if (tunnel->ownership.get_phase() != OwnershipPhase::idle &&
       tunnel->ownership.get_acquired_epoch() == command.epoch()) {

@@ -91,6 +91,9 @@ proto::TunnelStatus TunnelReporter::make_status(TunnelIndex index, Epoch epoch,
 proto::TunnelStatus TunnelReporter::make_status(const HostedTunnel& tunnel) const {
   proto::TunnelStatus status =
       make_status(tunnel.index, tunnel.ownership.get_acquired_epoch(), get_tunnel_phase(tunnel));
+  status.set_tunnel_uid(tunnel.uid);
+  if (status.phase() == proto::TUNNEL_PHASE_RELEASED)
+    status.set_fence(tunnel.ownership.get_fence());
   status.set_spec_revision(tunnel.settings.revision);
   status.set_is_takeover(tunnel.ownership.is_takeover());
   if (status.phase() != proto::TUNNEL_PHASE_ACTIVE) {

@@ -11,13 +11,31 @@ void ControllerTracker::advance_time(TimePoint current_time) {
 }
 
 void ControllerTracker::handle_heartbeat(const IncarnationId& controller, Revision revision) {
-  highest_revision_ = std::max(highest_revision_, revision);
   Controller& state = controllers_[controller];
   state.heartbeat_time = liveness_.get_observed_time();
-  if (revision >= state.target_revision) {
-    state.progress_time = state.heartbeat_time;
-    state.target_revision = highest_revision_;
+  state.revision = std::max(state.revision, revision);
+  // Without the store, the survivors never reach the revision of a controller that has failed.
+  Revision highest_revision = 0;
+  for (const auto& [id, other] : controllers_) {
+    if (!liveness_.is_silent(other.heartbeat_time))
+      highest_revision = std::max(highest_revision, other.revision);
   }
+  if (revision >= std::min(state.target_revision, highest_revision)) {
+    state.progress_time = state.heartbeat_time;
+    state.target_revision = highest_revision;
+  }
+}
+
+void ControllerTracker::set_rank(const IncarnationId& controller, std::uint32_t rank) {
+  controllers_.at(controller).rank = rank;
+}
+
+std::pair<std::uint32_t, IncarnationId> ControllerTracker::get_highest_rank() const {
+  std::pair<std::uint32_t, IncarnationId> highest;
+  for (const auto& [id, state] : controllers_) {
+    if (!liveness_.is_silent(state.heartbeat_time)) highest = std::max(highest, {state.rank, id});
+  }
+  return highest;
 }
 
 Duration ControllerTracker::get_lag(const IncarnationId& controller) const {

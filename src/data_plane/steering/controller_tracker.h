@@ -17,6 +17,7 @@ class ControllerTracker {
   // Call it at least once per heartbeat_interval.
   void advance_time(TimePoint current_time);
   void handle_heartbeat(const IncarnationId& controller, Revision revision);
+  void set_rank(const IncarnationId& controller, std::uint32_t rank);
 
   // Returns for how long controller has been silent, or behind a revision that another reported,
   // as it is when cut off from the store. The lag of an unknown controller is Duration::max().
@@ -25,6 +26,8 @@ class ControllerTracker {
   // Returns the controllers whose lag is below failure_timeout or, if there are none, those that
   // sent a message within failure_timeout.
   [[nodiscard]] std::vector<IncarnationId> get_responsive_controllers() const;
+  // Returns the highest rank and ID of a controller that is not silent, or zeros.
+  [[nodiscard]] std::pair<std::uint32_t, IncarnationId> get_highest_rank() const;
 
  private:
   // Times are those of liveness_.
@@ -32,10 +35,11 @@ class ControllerTracker {
     Duration heartbeat_time{};
     Duration progress_time{};      // When it last reached target_revision.
     Revision target_revision = 0;  // The highest that any controller had reported by then.
+    Revision revision = 0;
+    std::uint32_t rank = 0;
   };
 
   LivenessMonitor liveness_;
-  Revision highest_revision_ = 0;
   std::map<IncarnationId, Controller> controllers_;
 };
 

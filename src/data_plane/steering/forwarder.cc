@@ -89,8 +89,9 @@ void Forwarder::apply_update(const proto::SteeringUpdate& update, NetworkConfigu
 
 bool Forwarder::acknowledge_target(const IncarnationId& controller,
                                    const proto::TunnelTarget& target) {
-  if (!table_.apply_target(target)) return false;
-  *events_.acknowledgements[controller].add_targets() = target;
+  std::optional<proto::TunnelTarget> current_target = table_.apply_target(target);
+  if (!current_target) return false;
+  *events_.acknowledgements[controller].add_targets() = std::move(*current_target);
   return true;
 }
 

@@ -102,6 +102,7 @@ void FrontendControl::handle_update(const IncarnationId& controller,
     }
   }
   controllers_.handle_heartbeat(controller, update.revision());
+  if (update.controller_rank() != 0) controllers_.set_rank(controller, update.controller_rank());
   if (update.history_mark().revision() > subscription_.history_mark().revision()) {
     *subscription_.mutable_history_mark() = update.history_mark();
   }
@@ -111,8 +112,10 @@ void FrontendControl::handle_update(const IncarnationId& controller,
   awaits_admission_ &= !update.is_member();
   apply_update(controller, message);
   is_table_complete_ = update.is_complete();
-  subscription_.set_revision(update.revision());
-  if (update.is_complete()) subscription_.set_complete_revision(update.revision());
+  if (!update.has_old_configuration()) {
+    subscription_.set_revision(update.revision());
+    if (update.is_complete()) subscription_.set_complete_revision(update.revision());
+  }
   subscription_.set_stream_id(update.stream_id());
   subscription_.set_sequence_number(update.sequence_number());
   send_subscription(/*is_periodic=*/false);
@@ -172,6 +175,9 @@ void FrontendControl::renew_subscription() {
 
 void FrontendControl::send_subscription(bool is_periodic) {
   subscription_.set_is_periodic(is_periodic);
+  const auto [rank, controller] = controllers_.get_highest_rank();
+  subscription_.set_highest_rank(rank);
+  *subscription_.mutable_highest_controller() = to_proto(controller);
   proto::ControlMessage message;
   *message.mutable_steering_subscription() = subscription_;
   if (is_periodic) {

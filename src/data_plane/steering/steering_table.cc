@@ -49,7 +49,13 @@ std::vector<Vni> SteeringTable::apply_update(const proto::SteeringUpdate& update
     }
     set_network(vni, std::move(network.second));
   }
-  for (const proto::SteeringTunnel& tunnel : update.tunnels()) set_tunnel(tunnel);
+  for (const proto::SteeringTunnel& tunnel : update.tunnels()) {
+    if (update.has_old_configuration()) {
+      update_placement(tunnel);
+    } else {
+      set_tunnel(tunnel);
+    }
+  }
   if (update.is_complete() && !update.is_resumed() && complete_stream_number_ != stream_number_) {
     complete_stream_number_ = stream_number_;
     std::ranges::copy(find_stale_keys(networks_, stream_number_), std::back_inserter(removed_vnis));
@@ -58,17 +64,20 @@ std::vector<Vni> SteeringTable::apply_update(const proto::SteeringUpdate& update
   return removed_vnis;
 }
 
-bool SteeringTable::apply_target(const proto::TunnelTarget& target) {
+std::optional<proto::TunnelTarget> SteeringTable::apply_target(const proto::TunnelTarget& target) {
   const auto iterator = tunnels_.find(target.tunnel_index());
-  if (iterator == tunnels_.end()) return false;
+  if (iterator == tunnels_.end()) return std::nullopt;
   Tunnel& tunnel = iterator->second;
   if (tunnel.uid != target.tunnel_uid() || find_network(tunnel.commitment.vni) == nullptr)
-    return false;
+    return std::nullopt;
   if (target.epoch() >= tunnel.epoch && !nodes_.contains(to_owner_id(target.worker().owner()))) {
-    return false;
+    return std::nullopt;
   }
   set_target(tunnel, target);
-  return true;
+  proto::TunnelTarget current_target = target;
+  current_target.set_epoch(tunnel.epoch);
+  *current_target.mutable_worker() = to_proto(tunnel.worker);
+  return current_target;
 }
 
 const TenantNetwork* SteeringTable::find_network(Vni vni) const {
@@ -144,21 +153,53 @@ void SteeringTable::set_tunnel(const proto::SteeringTunnel& message) {
   if (mirror_ != nullptr && tunnel.commitment != previous_commitment) {
     mirror_->set_commitment(index, &tunnel.commitment);
   }
-  // The target of a planned move may not be ready for packets before the shard's SteerCommand.
-  if (message.is_target_active() || !nodes_.contains(tunnel.owner)) set_target(tunnel, target);
-  if (tunnel.epoch != 0 && target.epoch() >= tunnel.epoch) {
-    std::optional<LinkMemberId> standby;
-    if (message.has_standby()) standby = make_link_member_id(to_worker_id(message.standby()));
-    workers_.set_target(index, find_worker(index), standby);
-  }
+  set_placement(tunnel, message);
+  std::vector<IpPrefix> prefixes;
+  std::ranges::transform(message.remote_prefixes(), std::back_inserter(prefixes), to_ip_prefix);
+  add_routes(tunnel, std::move(prefixes), message);
+  if (previous_commitment.vni != message.vni()) commit_network(previous_commitment.vni);
+}
 
-  TenantNetwork& network = get_or_add_network(message.vni()).network;
-  for (const proto::IpPrefix& prefix : message.remote_prefixes()) {
-    network.add_route(tunnel.remote_prefixes.emplace_back(to_ip_prefix(prefix)), index,
+void SteeringTable::update_placement(const proto::SteeringTunnel& message) {
+  const auto position = tunnels_.find(message.target().tunnel_index());
+  if (position == tunnels_.end() || position->second.uid != message.target().tunnel_uid()) return;
+  Tunnel& tunnel = position->second;
+  set_placement(tunnel, message);
+  std::vector<IpPrefix> prefixes = tunnel.remote_prefixes;
+  remove_routes(position->first, tunnel);
+  add_routes(tunnel, std::move(prefixes), message);
+}
+
+void SteeringTable::set_placement(Tunnel& tunnel, const proto::SteeringTunnel& message) {
+  const proto::TunnelTarget& target = message.target();
+  if (message.is_target_active()) {
+    tunnel.published_worker = make_link_member_id(to_worker_id(target.worker()));
+  }
+  // The target of a planned move may not be ready for packets before the shard's SteerCommand.
+  if (message.is_target_active() || !nodes_.contains(tunnel.worker.owner))
+    set_target(tunnel, target);
+  if (tunnel.epoch == 0) return;
+  std::optional<LinkMemberId> standby;
+  if (target.epoch() < tunnel.epoch) {
+    // A new publisher may lag behind the one that named the present standby.
+    if (!message.is_target_active() || tunnel.is_published) return;
+    standby = tunnel.published_worker;
+  } else if (message.has_standby()) {
+    standby = make_link_member_id(to_worker_id(message.standby()));
+  }
+  tunnel.is_published = target.epoch() >= tunnel.epoch;
+  workers_.set_target(target.tunnel_index(), find_worker(target.tunnel_index()), standby);
+}
+
+void SteeringTable::add_routes(Tunnel& tunnel, std::vector<IpPrefix> prefixes,
+                               const proto::SteeringTunnel& message) {
+  tunnel.remote_prefixes = std::move(prefixes);
+  TenantNetwork& network = get_or_add_network(tunnel.commitment.vni).network;
+  for (const IpPrefix& prefix : tunnel.remote_prefixes) {
+    network.add_route(prefix, message.target().tunnel_index(),
                       {message.is_withdrawn(), message.route_priority()});
   }
-  commit_network(message.vni());
-  if (previous_commitment.vni != message.vni()) commit_network(previous_commitment.vni);
+  commit_network(tunnel.commitment.vni);
 }
 
 void SteeringTable::set_target(Tunnel& tunnel, const proto::TunnelTarget& target) {
@@ -169,9 +210,10 @@ void SteeringTable::set_target(Tunnel& tunnel, const proto::TunnelTarget& target
 
   const WorkerId worker = to_worker_id(target.worker());
   tunnel.epoch = target.epoch();
-  tunnel.owner = worker.owner;
+  tunnel.worker = worker;
+  tunnel.is_published = false;
   ++tunnel_counts_[worker.owner];
-  workers_.set_target(index, make_link_member_id(worker));
+  workers_.set_target(index, make_link_member_id(worker), tunnel.published_worker);
   if (previous_worker && previous_worker != find_worker(index)) {
     listener_.handle_tunnel_switched(index, tunnel.epoch, *previous_worker);
   }
@@ -236,7 +278,7 @@ void SteeringTable::commit_network(Vni vni) {
 
 void SteeringTable::remove_from_owner(const Tunnel& tunnel) {
   if (tunnel.epoch == 0) return;
-  if (--tunnel_counts_[tunnel.owner] == 0) tunnel_counts_.erase(tunnel.owner);
+  if (--tunnel_counts_[tunnel.worker.owner] == 0) tunnel_counts_.erase(tunnel.worker.owner);
 }
 
 void SteeringTable::remove_entries_of_earlier_streams() {

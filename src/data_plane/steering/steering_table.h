@@ -40,10 +40,10 @@ class SteeringTable {
   std::vector<Vni> apply_update(const proto::SteeringUpdate& update,
                                 NetworkConfigurations networks);
 
-  // Applies the target of a SteerCommand. Returns true if both directions of the tunnel are now
-  // steered at its epoch or a later one, and false, with no change, if the table lacks the tunnel,
-  // its network or the target's node.
-  [[nodiscard]] bool apply_target(const proto::TunnelTarget& target);
+  // Applies the target of a SteerCommand, and returns the one to which both directions of the
+  // tunnel are now steered. Returns nullopt, with no change, if the table lacks the tunnel, its
+  // network or the target's node.
+  [[nodiscard]] std::optional<proto::TunnelTarget> apply_target(const proto::TunnelTarget& target);
 
   // Diverts the owner's tunnels to their standbys for good, whatever later updates say.
   void fail_node(const OwnerId& owner);
@@ -102,7 +102,11 @@ class SteeringTable {
     TunnelCommitment commitment;
     std::vector<IpPrefix> remote_prefixes;
     Epoch epoch = 0;  // Zero until it has a target.
-    OwnerId owner;
+    WorkerId worker;
+    // The latest active target of an update. It gets the packets if the target of a command fails
+    // before the publisher has learned of that.
+    std::optional<LinkMemberId> published_worker;
+    bool is_published = false;  // An update has named epoch or a later one.
     std::uint64_t stream_number = 0;
   };
 
@@ -110,6 +114,10 @@ class SteeringTable {
   void set_node(const proto::SteeringNode& node);
   void set_network(Vni vni, NetworkConfiguration configuration);
   void set_tunnel(const proto::SteeringTunnel& message);
+  void update_placement(const proto::SteeringTunnel& message);
+  void set_placement(Tunnel& tunnel, const proto::SteeringTunnel& message);
+  void add_routes(Tunnel& tunnel, std::vector<IpPrefix> prefixes,
+                  const proto::SteeringTunnel& message);
   void set_target(Tunnel& tunnel, const proto::TunnelTarget& target);
 
   void remove_node(const OwnerId& owner);

@@ -16,7 +16,13 @@ void TableCopy::apply_update(const proto::SteeringUpdate& update) {
   for (const proto::NetworkRecord& network : update.networks()) {
     networks_[network.vni()] = {network.SerializeAsString(), stream_number_};
   }
-  for (const proto::SteeringTunnel& tunnel : update.tunnels()) set_tunnel(tunnel);
+  for (const proto::SteeringTunnel& tunnel : update.tunnels()) {
+    if (update.has_old_configuration()) {
+      update_placement(tunnel);
+    } else {
+      set_tunnel(tunnel);
+    }
+  }
   if (!update.is_complete() || update.is_resumed() || complete_stream_number_ == stream_number_) {
     return;
   }
@@ -27,6 +33,20 @@ void TableCopy::apply_update(const proto::SteeringUpdate& update) {
   absl::erase_if(nodes_, is_stale);
   absl::erase_if(networks_, is_stale);
   absl::erase_if(tunnels_, is_stale);
+}
+
+void TableCopy::update_placement(const proto::SteeringTunnel& update) {
+  const auto entry = tunnels_.find(update.target().tunnel_index());
+  if (entry == tunnels_.end()) return;
+  proto::SteeringTunnel tunnel;
+  tunnel.ParseFromString(entry->second.message);
+  if (tunnel.target().tunnel_uid() != update.target().tunnel_uid()) return;
+  *tunnel.mutable_target() = update.target();
+  tunnel.set_is_target_active(update.is_target_active());
+  tunnel.set_is_withdrawn(update.is_withdrawn());
+  tunnel.clear_standby();
+  if (update.has_standby()) *tunnel.mutable_standby() = update.standby();
+  set_tunnel(std::move(tunnel));
 }
 
 // The sibling gets the target that is steered to, since no controller may finish a planned move.

@@ -28,6 +28,7 @@ class TableCopy {
     std::uint64_t stream_number = 0;
   };
 
+  void update_placement(const proto::SteeringTunnel& update);
   void set_tunnel(proto::SteeringTunnel tunnel);
 
   std::uint64_t version_ = 0;

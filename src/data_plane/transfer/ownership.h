@@ -24,6 +24,8 @@ class Ownership {
   // Returns the epoch of the latest acquire. Outside the idle phase it equals the fence.
   [[nodiscard]] Epoch get_acquired_epoch() const { return acquired_epoch_; }
 
+  [[nodiscard]] Epoch get_fence() const { return fence_; }
+
   // Returns false, and changes nothing, unless epoch is above the fence. So no tenure starts twice.
   [[nodiscard]] bool start_acquire(Epoch epoch, bool is_takeover = false);
   // Whether the latest acquire is a takeover.

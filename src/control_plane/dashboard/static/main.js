@@ -12,7 +12,8 @@ const UNAUTHENTICATED_STATUS = 401;
 const NOT_FOUND_STATUS = 404;
 const RESPONSE_TIMEOUT_MS = 5000;
 const SIGN_IN_RETRY_DELAY_MS = 2000;
-const STALE_MESSAGE = "This controller cannot reach the store, so the data may be out of date.";
+const STALE_MESSAGE = "This controller cannot reach the store, so the data may be out of date. " +
+  "Established tunnels keep working, but changes are refused.";
 const UNREACHABLE_MESSAGE =
   "This controller does not answer. Every other controller serves the same dashboard.";
 

@@ -15,7 +15,6 @@ Expected<Transaction> create_first_session_write(ShardServices& services,
   const ClusterState& state = controller.state;
   // The transaction cannot get an earlier revision.
   const Stored<proto::TunnelRecord> entry{tunnel, /*create_revision=*/state.get_revision() + 1};
-  const Lease no_lease;  // The scheduler adds its own condition.
   const TunnelContext context{{.state = state,
                                .index = tunnel.index(),
                                .tunnel = entry,
@@ -24,7 +23,6 @@ Expected<Transaction> create_first_session_write(ShardServices& services,
                                .assignment = &assignment,
                                .placement = nullptr},
                               services,
-                              no_lease,
                               controller.loop.get_time()};
 
   ASSIGN_OR_RETURN(auto half_open_sa,

@@ -6,6 +6,7 @@
 #include "control_plane/ike/testing/password_client.h"
 #include "control_plane/shard/remote_access/remote_session.h"
 #include "control_plane/shard/testing/remote_access_cluster.h"
+#include "control_plane/store/first_epoch.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -69,8 +70,9 @@ struct RemoteSignInTest : testing::Test, RemoteAccessCluster {
                            return controller != nullptr;
                          }))->host;
       proto::ShardMessage handshake = opening.handshake();
-      handshake.mutable_child_origin()->set_lineage(make_tenure_id(
-          to_worker_id(assignment.worker()), session_index, state.get_revision() + 1));
+      handshake.mutable_child_origin()->set_lineage(
+          make_tenure_id(to_worker_id(assignment.worker()), session_index,
+                         get_first_epoch(state.get_revision() + 1)));
       transaction = host.accept_sign_in(tunnel, assignment, handshake).value();
       state.assignments.add_put(transaction, session_index, assignment);
     } else {
@@ -122,7 +124,7 @@ struct RemoteSignInTest : testing::Test, RemoteAccessCluster {
   void restart_controllers() {
     for (auto& controller : controllers) controller.reset();
     add_controller();
-    grant_leases(add_controller());
+    grant_shards(add_controller());
     loop.run_for(10ms);
   }
 
@@ -193,7 +195,7 @@ TEST_F(RemoteSignInTest, RoundsAcrossControllersYieldChildForOnlyTheLease) {
 }
 
 TEST_F(RemoteSignInTest, RequestNamesTheSchedulerThatMaySelectTheOriginOfTheChild) {
-  grant_lease(scheduler_lease_index, 0);
+  grant_scheduler(0);
   loop.run_for(10ms);
   PasswordClient client = make_client();
   ASSERT_TRUE(sign_in(client));
@@ -447,7 +449,7 @@ TEST_F(RemoteSignInTest, AfterTakeoverOnlyAddressUpdateMovesEspAndIsStored) {
   ASSERT_TRUE(sign_in(client));
   ASSERT_NE(client.responses.back().find_notify(NotifyType::mobike_supported), nullptr);
   controllers.front().reset();
-  grant_leases(add_controller());
+  grant_shards(add_controller());
   loop.run_for(1s);
   const Revision revision = state.sessions.get_condition(session_index).mod_revision;
   path.local.port = 4501;
@@ -532,14 +534,14 @@ struct InterruptedSignInTest : RemoteSignInTest, testing::WithParamInterface<int
 
 TEST_P(InterruptedSignInTest, BackupCompletesTheSignIn) {
   const std::size_t origin = add_controller();
-  grant_lease(scheduler_lease_index, origin);
+  grant_scheduler(origin);
   loop.run_for(10ms);
   PasswordClient client = make_client();
   std::optional<Bytes> request = client.make_sa_init_request(path);
   for (int exchange_count = 0; request; ++exchange_count) {
     if (exchange_count == GetParam()) {
       controllers[origin].reset();
-      grant_lease(scheduler_lease_index, 0);
+      grant_scheduler(0);
       loop.run_for(10ms);
     }
     ingress_controller = controllers[origin] ? origin : 1;  // The backup is controller 0.
@@ -568,12 +570,12 @@ TEST_F(RemoteSignInTest, LateCopyDoesNotGiveTheKeysOfAnEndedSessionToANewTunnel)
     }
     return std::vector<Duration>{100us};
   });
-  grant_lease(scheduler_lease_index, 1);
+  grant_scheduler(1);
   loop.run_for(10ms);
   request_count = 1;  // Controller 1 is the origin, and controller 0 the backup.
   ASSERT_TRUE(sign_in_as("alice@acme.ipsecgw.internal", "correct"));
   mark_tunnel_deleted(session_index);
-  grant_lease(scheduler_lease_index, 0);
+  grant_scheduler(0);
   loop.run_for(20min);
   const auto send_late_messages = [this, late_messages] {
     for (proto::ControlMessage message : late_messages) {

@@ -68,6 +68,7 @@ struct SessionLifecycleTest : testing::Test, RemoteAccessCluster {
     lease.set_epoch(++scheduler_epoch);
     put_record(state.leases, scheduler_lease_index, lease);
     loop.run_for(10ms);
+    scheduler.state.shard_holders = state.shard_holders;
     service.emplace(scheduler.context,
                     Lease{scheduler_epoch, state.leases.get_condition(scheduler_lease_index)},
                     pool_options, nullptr,
@@ -82,7 +83,8 @@ struct SessionLifecycleTest : testing::Test, RemoteAccessCluster {
   void restart_shards() {
     controllers[shard_controller].reset();
     shard_controller = add_controller();
-    grant_leases(shard_controller);
+    grant_shards(shard_controller);
+    scheduler.state.shard_holders = state.shard_holders;
   }
 
   void run_request(proto::AdminRequest request) {

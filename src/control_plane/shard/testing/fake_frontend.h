@@ -34,12 +34,12 @@ class FakeFrontend {
 
  private:
   void apply_steer_command(const Member& sender, const proto::SteerCommand& command) {
+    proto::ControlMessage response;
     for (const proto::TunnelTarget& target : command.targets()) {
       proto::TunnelTarget& current = targets[target.tunnel_index()];
       if (target.epoch() > current.epoch()) current = target;
+      *response.mutable_steer_acknowledgement()->add_targets() = current;
     }
-    proto::ControlMessage response;
-    *response.mutable_steer_acknowledgement()->mutable_targets() = command.targets();
     transport_->send_message(sender.incarnation, std::move(response));
   }
 

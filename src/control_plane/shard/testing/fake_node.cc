@@ -54,6 +54,8 @@ proto::TunnelStatus FakeNode::get_status(TunnelIndex index) const {
   status.set_epoch(phase == proto::TUNNEL_PHASE_DISCARDED ? fence : command.epoch());
   *status.mutable_worker() = command.worker();
   status.set_phase(phase);
+  status.set_tunnel_uid(command.spec().tunnel_uid());
+  if (phase == proto::TUNNEL_PHASE_RELEASED) status.set_fence(fence);
   status.set_lineage(command.lineage());
   status.set_sa_set_version(command.sa_set().version());
   if (phase == proto::TUNNEL_PHASE_ACTIVE) status.set_record_id(command.sa_set().record_id());
@@ -71,13 +73,22 @@ void FakeNode::broadcast_status(const proto::TunnelStatus& status) {
   transport_->send_to_controllers(message);
 }
 
+void FakeNode::broadcast_inventory(const OwnerId& owner) {
+  proto::ControlMessage message;
+  proto::NodeInventory& inventory = *message.mutable_tunnel_statuses()->mutable_inventory();
+  *inventory.mutable_owner() = to_proto(owner);
+  for (const auto& [index, tunnel] : tunnels) {
+    if (tunnel.phase <= proto::TUNNEL_PHASE_ACTIVE) *inventory.add_tenures() = get_status(index);
+  }
+  transport_->send_to_controllers(message);
+}
+
 void FakeNode::handle_commands(const Member& sender, const proto::TunnelCommands& commands) {
   received_messages.push_back(commands);
   proto::ControlMessage response;
   proto::TunnelStatuses& statuses = *response.mutable_tunnel_statuses();
   for (const proto::AcquireCommand& command : commands.acquires()) {
     checker_.check_command(command);
-    if (!accept_shard_epoch(command.tunnel_index(), command.shard_epoch())) continue;
     apply_acquire(command);
     if (tunnels[command.tunnel_index()].fence == 0) continue;
     *statuses.add_statuses() = get_status(command.tunnel_index());
@@ -97,7 +108,6 @@ void FakeNode::handle_commands(const Member& sender, const proto::TunnelCommands
     }
   }
   for (const proto::DiscardCommand& command : commands.discards()) {
-    if (!accept_shard_epoch(command.tunnel_index(), command.shard_epoch())) continue;
     Tunnel& tunnel = tunnels[command.tunnel_index()];
     if (tunnel.command.epoch() < command.epoch()) {
       tunnel = {.fence = std::max(tunnel.fence, command.epoch())};
@@ -106,12 +116,6 @@ void FakeNode::handle_commands(const Member& sender, const proto::TunnelCommands
     *statuses.add_statuses() = get_status(command.tunnel_index());
   }
   transport_->send_message(sender.incarnation, std::move(response));
-}
-
-bool FakeNode::accept_shard_epoch(TunnelIndex index, Epoch shard_epoch) {
-  Epoch& highest_epoch = shard_epochs_[get_shard_index(index)];
-  highest_epoch = std::max(highest_epoch, shard_epoch);
-  return shard_epoch == highest_epoch;
 }
 
 void FakeNode::apply_acquire(const proto::AcquireCommand& command) {

@@ -36,6 +36,7 @@ class FakeNode {
 
   [[nodiscard]] proto::TunnelStatus get_status(TunnelIndex index) const;
   void broadcast_status(const proto::TunnelStatus& status);
+  void broadcast_inventory(const OwnerId& owner);
 
   std::map<TunnelIndex, Tunnel> tunnels;
   std::vector<proto::TunnelCommands> received_messages;
@@ -46,7 +47,6 @@ class FakeNode {
 
  private:
   void handle_commands(const Member& sender, const proto::TunnelCommands& commands);
-  [[nodiscard]] bool accept_shard_epoch(TunnelIndex index, Epoch shard_epoch);
   void apply_acquire(const proto::AcquireCommand& command);
   [[nodiscard]] std::uint64_t find_named_record(const proto::AcquireCommand& command) const;
   [[nodiscard]] bool collect_counters(const proto::AcquireCommand& command,
@@ -55,7 +55,6 @@ class FakeNode {
   std::unique_ptr<Transport> transport_;
   CommandChecker& checker_;
   NodeFinder find_node_;
-  std::map<ShardIndex, Epoch> shard_epochs_;
   std::map<std::pair<TunnelIndex, Epoch>, std::uint64_t> ledger_;  // The record of each tenure.
   Timer repeat_timer_;
 };

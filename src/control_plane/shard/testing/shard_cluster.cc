@@ -46,7 +46,7 @@ ShardCluster::ShardCluster() {
   add_frontend();
   add_frontend();
   add_network();
-  grant_leases(add_controller());
+  grant_shards(add_controller());
   loop.run_for(10ms);
 }
 
@@ -59,35 +59,48 @@ std::size_t ShardCluster::add_controller(EventLoop& controller_loop) {
         submit_admin_request(std::move(request), std::move(callback));
       });
   controller.transport->set_message_handler(std::bind_front(&ShardHost::handle_message, &host));
-  controller.lease_subscription = controller.state.leases.add_listener(
-      [&controller, &host](ShardIndex index, const auto* /*previous*/, const auto* current) {
-        if (index == scheduler_lease_index) return;
-        const IncarnationId holder = to_incarnation_id(current->record.holder());
-        if (holder != controller.transport->get_local_member().incarnation) {
-          return host.stop_shard(index);
-        }
-        host.start_shard(index,
-                         {current->record.epoch(), controller.state.leases.get_condition(index)});
-      });
+  controller.state.shard_holders = observer.state.shard_holders;
   return controllers.size() - 1;
 }
 
-void ShardCluster::grant_leases(std::size_t controller) {
-  for (ShardIndex index = 0; index < shard_count; ++index) grant_lease(index, controller);
+void ShardCluster::grant_shards(std::size_t controller) {
+  for (ShardIndex index = 0; index < shard_count; ++index) grant_shard(index, controller);
 }
 
-void ShardCluster::grant_lease(std::uint32_t lease_index, std::size_t controller) {
+void ShardCluster::grant_shard(ShardIndex shard_index, std::size_t controller) {
+  ShardTable& shards = observer.state.shard_holders;
+  shards.set_holder(shard_index,
+                    controllers.at(controller)->transport->get_local_member().incarnation);
+  for (const std::unique_ptr<Controller>& other : controllers) {
+    if (!other || !other->follows_grants) continue;
+    other->state.shard_holders.merge_grant(shard_index, shards.get_grant(shard_index));
+    other->host->stop_shard(shard_index);
+  }
+  controllers.at(controller)->host->start_shard(shard_index);
+}
+
+void ShardCluster::grant_scheduler(std::size_t controller) {
+  grant_shard(unused_shard_index, controller);
   proto::LeaseRecord lease;
-  *lease.mutable_holder() =
-      to_proto(controllers.at(controller)->transport->get_local_member().incarnation);
-  lease.set_epoch(++lease_epochs_[lease_index]);
-  put_record(state.leases, lease_index, lease);
+  *lease.mutable_holder() = to_proto(state.shard_holders.get_holder(unused_shard_index));
+  lease.set_epoch(state.shard_holders.get_grant(unused_shard_index).term);
+  put_record(state.leases, scheduler_lease_index, lease);
+}
+
+void ShardCluster::set_store_reachable(std::size_t controller, bool is_reachable) {
+  using Behavior = MemoryStoreClient::CallBehavior;
+  Controller& client = *controllers.at(controller);
+  client.context.is_store_reachable = is_reachable;
+  client.store.set_watch_stalled(!is_reachable);
+  client.store.set_call_policy([is_reachable] {
+    return is_reachable ? Behavior{} : Behavior{.is_request_lost = true, .timeout = 100ms};
+  });
 }
 
 void ShardCluster::replace_controller() {
   controllers.back().reset();
   ingress_controller = add_controller();
-  grant_leases(ingress_controller);
+  grant_shards(ingress_controller);
   loop.run_for(1ms);  // Brings its mirror up to date.
 }
 
@@ -289,6 +302,11 @@ void ShardCluster::send_to_peer(const ike::Datagram& datagram) {
 void ShardCluster::check_acknowledged_child(const proto::ChildSaParameters& peer_child) {
   const TunnelIndex index = get_tunnel_index(peer_child.outbound_spi());
   const TunnelRecords stored = TunnelRecords::find(state, index).value();
+  const proto::PlacementRecord* placement = state.placements.find_record(index);
+  for (const std::unique_ptr<Controller>& controller : controllers) {
+    const auto* other = controller ? controller->state.placements.find_record(index) : nullptr;
+    if (other != nullptr && merge_unstored(*other, placement)) placement = other;
+  }
   const proto::SaSet* newest_set = &proto::SaSet::default_instance();
   for (const FakeNode& node : nodes) {
     const auto tunnel = node.tunnels.find(index);
@@ -299,15 +317,15 @@ void ShardCluster::check_acknowledged_child(const proto::ChildSaParameters& peer
   }
   const proto::SessionRecord record =
       decrypt_session_record(observer.master_key, stored, newest_set->encrypted_record()).value();
-  const TunnelRecords records{state,  index,   stored.tunnel,   stored.network,
-                              record, nullptr, stored.placement};
+  const TunnelRecords records{state,  index,   stored.tunnel, stored.network,
+                              record, nullptr, placement};
   proto::ike::Session session;
   const SecretBytes serialized =
       decrypt_session(observer.master_key, records).value().serialize_state();
   session.ParseFromArray(serialized.data(), static_cast<int>(serialized.size()));
   // No worker may start such a child, so the session replaces it.
   const bool is_of_other_lineage = absl::c_any_of(session.children(), [&](const auto& child) {
-    return child.parameters().inbound_spi() == peer_child.outbound_spi() &&
+    return child.parameters().inbound_spi() == peer_child.outbound_spi() && placement != nullptr &&
            child.parameters().origin().lineage() != records.get_lineage();
   });
   if (is_of_other_lineage) return;

@@ -30,12 +30,13 @@ struct ShardTunnelOptions {
 class ShardCluster {
  public:
   static constexpr std::size_t node_count = 3;
+  static constexpr ShardIndex unused_shard_index = shard_count - 1;
   static constexpr Vni vni = 100;
 
   struct Controller : TestController {
     using TestController::TestController;
     std::optional<ShardHost> host;
-    Subscription lease_subscription;
+    bool follows_grants = true;  // Otherwise it keeps running the shards that it loses.
   };
 
   ShardCluster();
@@ -44,9 +45,12 @@ class ShardCluster {
   std::size_t add_controller() { return add_controller(loop); }
   // controller_loop must run its tasks on loop.
   std::size_t add_controller(EventLoop& controller_loop);
-  void grant_lease(std::uint32_t lease_index, std::size_t controller);
-  // Those of all shards.
-  void grant_leases(std::size_t controller);
+  void grant_shard(ShardIndex shard_index, std::size_t controller);
+  // Also grants the unused shard, so that the controller has backups for its handshakes.
+  void grant_scheduler(std::size_t controller);
+  void grant_shards(std::size_t controller);
+  // While it is unreachable, no call has an effect and the watch is stalled.
+  void set_store_reachable(std::size_t controller, bool is_reachable);
   // Kills the newest controller, and gives its shards and IKE ingress to a new one.
   void replace_controller();
   // Returns the sum over the running controllers of the samples that have label_value, if given.
@@ -112,7 +116,6 @@ class ShardCluster {
   void check_acknowledged_child(const proto::ChildSaParameters& peer_child);
 
   std::map<IpAddress, TestPeer*> peers_by_address_;
-  std::map<std::uint32_t, Epoch> lease_epochs_;
 };
 
 }  // namespace ipsecgw

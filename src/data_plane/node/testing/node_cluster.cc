@@ -205,7 +205,6 @@ void NodeCluster::send_discard(const WorkerId& worker, Epoch epoch) {
   proto::ControlMessage message;
   proto::DiscardCommand& discard = *message.mutable_tunnel_commands()->add_discards();
   discard.set_tunnel_index(command.tunnel_index());
-  discard.set_shard_epoch(command.shard_epoch());
   discard.set_epoch(epoch);
   *discard.mutable_worker() = to_proto(worker);
   send_message(worker.owner, message);

@@ -44,7 +44,6 @@ proto::ChildSa make_test_sa(SaId sa_id, Epoch first_epoch, TunnelIndex tunnel_in
 proto::AcquireCommand make_test_command() {
   proto::AcquireCommand command;
   command.set_tunnel_index(test_tunnel_index);
-  command.set_shard_epoch(5);
   command.set_epoch(test_first_epoch);
   command.mutable_sa_set()->set_version(1);
   *command.mutable_sa_set()->add_child_sas() = make_test_sa(1);

@@ -1,0 +1,55 @@
+#include "control_plane/shard/inventory_auditor.h"
+
+#include "shared/common/proto_conversion.h"
+#include "shared/common/tenure.h"
+
+namespace ipsecgw {
+
+InventoryAuditor::InventoryAuditor(ControllerContext& context) : context_(context) {
+  const auto update_digests = [this](TunnelIndex index, const auto* previous, const auto* current) {
+    for (const Stored<proto::PlacementRecord>* entry : {previous, current}) {
+      if (entry == nullptr) continue;
+      const WorkerId worker = to_worker_id(entry->record.worker());
+      std::uint64_t& digest = expected_digests_[worker.owner];
+      digest ^= make_tenure_id(worker, index, entry->record.epoch());
+      if (digest == 0) expected_digests_.erase(worker.owner);
+    }
+  };
+  const auto remove_audit = [this](const OwnerId& owner, const auto*... /*entries*/) {
+    if (!context_.state.is_owner_active(owner)) audits_.erase(owner);
+  };
+  subscriptions_ = {context.state.placements.watch_entries(update_digests),
+                    context.state.nodes.add_listener(remove_audit)};
+}
+
+void InventoryAuditor::handle_node_status(const IncarnationId& node,
+                                          const proto::NodeStatus& status) {
+  const OwnerId owner = to_owner_id(status.owner());
+  if (!context_.state.is_owner_active(owner)) return;
+  const auto expected = expected_digests_.find(owner);
+  const std::uint64_t difference =
+      status.tenure_digest() ^ (expected != expected_digests_.end() ? expected->second : 0);
+  const TimePoint current_time = context_.loop.get_time();
+  // A controller that has just started may have loaded old placements, so it does not wait.
+  Audit& audit =
+      audits_.try_emplace(owner, Audit{.difference = difference, .request_time = current_time})
+          .first->second;
+  if (audit.difference != difference) {
+    audit = {.difference = difference, .request_time = current_time + min_request_interval};
+  }
+  if (difference == 0 || current_time < audit.request_time) return;
+  audit.request_time = current_time + audit.interval;
+  audit.interval = std::min(2 * audit.interval, max_request_interval);
+  proto::ControlMessage message;
+  message.mutable_tunnel_commands()->set_requests_inventory(true);
+  context_.transport.send_message(node, std::move(message));
+}
+
+void InventoryAuditor::repeat_requests() {
+  for (auto& [owner, audit] : audits_) {
+    if (audit.interval == min_request_interval) continue;
+    audit = {.difference = audit.difference, .request_time = context_.loop.get_time()};
+  }
+}
+
+}  // namespace ipsecgw
