@@ -9,7 +9,7 @@ add_custom_target(manual
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME programs)
 install(TARGETS ipsecgw ipsecgw-load DESTINATION bin)
-install(TARGETS ipsecgw-clock-offset ipsecgw-sync-delay DESTINATION lib/ipsecgw)
+install(TARGETS ipsecgw-clock-offset ipsecgw-dpdk ipsecgw-sync-delay DESTINATION lib/ipsecgw)
 install(FILES sysctl.conf DESTINATION lib/sysctl.d RENAME 60-ipsecgw.conf)
 install(FILES ${generated}/ipsecgw.1.gz DESTINATION share/man/man1)
 install(FILES ${generated}/ipsecgw.bash DESTINATION share/bash-completion/completions)

@@ -6,7 +6,7 @@ import pytest
 
 pytest.register_assert_rewrite("harness")
 
-from harness.cluster import (DATA_PATHS, FRONTEND_CAPACITY_OPTIONS,  # noqa: E402
+from harness.cluster import (ALL_DATA_PATHS, DATA_PATHS, FRONTEND_CAPACITY_OPTIONS,  # noqa: E402
                              LONG_FAILURE_TIMEOUT, NODE_CAPACITY_OPTIONS, Cluster, default_options,
                              manage_cluster)
 from harness.office import CLOUD_HOSTS, Office, OfficeSite  # noqa: E402
@@ -14,13 +14,15 @@ from harness.timing import Timing  # noqa: E402
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
-    parser.addoption("--data-path", action="append", choices=DATA_PATHS, help="(default: both)")
+    parser.addoption("--data-path", action="append", choices=ALL_DATA_PATHS,
+                     help="(default: relay and direct)")
 
 
 def pytest_generate_tests(metafunc: pytest.Metafunc) -> None:
     """Run a test on each data path if it or one of its fixtures has the parameter data_path."""
     if "data_path" in metafunc.fixturenames:
-        data_paths = metafunc.config.option.data_path or DATA_PATHS
+        data_paths = metafunc.config.option.data_path or (
+            ALL_DATA_PATHS if metafunc.definition.get_closest_marker("dpdk") else DATA_PATHS)
         if metafunc.definition.get_closest_marker("one_data_path"):
             data_paths = data_paths[:1]
         metafunc.parametrize("data_path", data_paths, scope="module")

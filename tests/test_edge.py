@@ -37,6 +37,7 @@ def kill_receiving_frontend(site: RoutedSite) -> None:
     site.cluster.signal_process(receiver["name"], signal.SIGKILL)
 
 
+@pytest.mark.dpdk
 @for_each_ip_version
 def test_raw_esp_survives_move_and_failures(
         tmp_path: Path, resources: contextlib.ExitStack, data_path: str, ip_version: int,
@@ -46,7 +47,7 @@ def test_raw_esp_survives_move_and_failures(
     site.connect_peer(uses_raw_esp=True)
     for payload_size in (0, 1, 500, 1372, FRAGMENTED_PAYLOAD_SIZE):
         site.check_round_trip(payload_size)
-    if data_path == "direct":
+    if data_path != "relay":
         with site.block_relay():
             site.check_round_trip()
     assert site.gateway.call_function(lambda: site.cluster.get_drop_count("replayed")) == 0, (

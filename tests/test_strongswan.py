@@ -115,6 +115,7 @@ def site(tmp_path: Path, data_path: str) -> Iterator[NamespaceSite]:
         yield NamespaceSite(tmp_path, resources, data_path)
 
 
+@pytest.mark.dpdk
 def test_moves_with_rekeys_from_both_sides_then_node_failures(site: NamespaceSite,
                                                               timing: Timing) -> None:
     tunnel = LoadedTunnel(site, DISABLED_DEVICE_TIMERS, child_lifetime=CHILD_LIFETIME_SECONDS)

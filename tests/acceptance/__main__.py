@@ -18,7 +18,7 @@ from xml.etree import ElementTree
 from acceptance.expected_failures import ExpectedFailure, list_expected_failures
 from acceptance.host_monitor import HostSample, monitor_host
 from acceptance.verdict import decide_verdict
-from harness.cluster import DATA_PATHS, Resource
+from harness.cluster import ALL_DATA_PATHS, DATA_PATHS, Resource
 from harness.process import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, run_command
 
 RUN_COUNT = 3  # Of each scenario and test module.
@@ -106,7 +106,8 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="acceptance", description=__doc__)
     parser.add_argument("names", nargs="*", type=lambda text: Path(text).stem.lower(),
                         help="scenarios, test modules or `audit` (default: all)")
-    parser.add_argument("--data-path", type=str.lower, choices=DATA_PATHS, help="(default: both)")
+    parser.add_argument("--data-path", type=str.lower, choices=ALL_DATA_PATHS,
+                        help="(default: relay and direct)")
     parser.add_argument("--output-dir", type=Path,
                         default=REPOSITORY_DIRECTORY / "build/acceptance",
                         help="gets a new subdirectory with reports and logs (default: %(default)s)")

@@ -22,7 +22,8 @@ OFFICE_HOST = "10.1.0.1"
 CLOUD_PREFIX = "10.2.0.0/24"
 CLOUD_HOST = "10.2.0.1"
 ROUTER_MAC = "02:00:00:00:00:02"
-DATA_PATHS = ["relay", "direct"]
+DATA_PATHS = ["relay", "direct"]  # Those on which tests run by default.
+ALL_DATA_PATHS = [*DATA_PATHS, "dpdk"]
 # A calibrated front end admits only a few of the tests' tunnels, and fewer on a slow machine.
 FRONTEND_CAPACITY = {"rate": "400M", "packet_rate": "100k"}
 FRONTEND_CAPACITY_OPTIONS: dict[str, object] = {

@@ -53,8 +53,8 @@ class RoutedDeployment(Deployment):
         self.inventory_fields = yaml.safe_load(
             (PACKAGING_DIRECTORY / "examples/inventory.yaml").read_text())
         self.inventory_fields["frontend"]["capacity"] = FRONTEND_CAPACITY
-        self._internal_router = self._create_namespace()
-        self._internal_router.run_commands("sysctl -w net.ipv4.ip_forward=1")
+        self.internal_router = self._create_namespace()
+        self.internal_router.run_commands("sysctl -w net.ipv4.ip_forward=1")
         self._connect_internal_link(self.namespace, OUTSIDE_NUMBER)
         self.namespace.run_commands(
             "sysctl -w net.ipv4.fib_multipath_hash_policy=1 net.ipv4.conf.all.rp_filter=0 "
@@ -84,8 +84,8 @@ class RoutedDeployment(Deployment):
 
     def _connect_internal_link(self, machine: NetworkNamespace, number: int) -> None:
         interface = f"internal{number}"
-        machine.add_link(interface, f"10.0.{number}.2", self._internal_router, f"10.0.{number}.1")
-        for namespace in (machine, self._internal_router):
+        machine.add_link(interface, f"10.0.{number}.2", self.internal_router, f"10.0.{number}.1")
+        for namespace in (machine, self.internal_router):
             namespace.run_commands(f"ip link set {interface} mtu {self.inventory_fields['mtu']}")
         machine.run_commands(f"ip route add 10.0.0.0/16 via 10.0.{number}.1")
 

@@ -149,7 +149,7 @@ void define_commands(CLI::App& app, Arguments& arguments) {
         ->type_name("DIR");
     command
         ->add_option("--data-path", arguments.data_path,
-                     "Data path of the cluster (default: the scenario's). direct requires root")
+                     "Data path of the cluster (default: the scenario's). Only relay needs no root")
         ->type_name("relay|direct");
     command->add_flag("--dry-run", arguments.is_dry_run,
                       "Validate the scenario and print its planned load, and start nothing");

@@ -49,10 +49,16 @@ Expected<void> ForwarderThread::start_thread(const FrontendConfig& config,
   const auto read_busy_time = [cpu_share] {
     return std::chrono::duration_cast<Duration>(read_thread_cpu_time() / cpu_share);
   };
-  if (config.data_path == DataPath::direct) RETURN_IF_ERROR(start_steering(config, incarnation));
+  if (config.data_path != DataPath::relay) RETURN_IF_ERROR(start_steering(config, incarnation));
+  SteeringMirror* mirror = steering_.get();
+  DatagramOutput* link_output = link_socket_.get();
+  if (port_edge_) {
+    mirror = &port_edge_->get_steering().get_mirror();
+    link_output = &port_edge_->get_steering().get_link_output();
+  }
   forwarder_.emplace(ForwarderConfig{incarnation, config.mtu, config.member.failure_timeout,
-                                     read_busy_time, steering_.get(), config.underlay_mtu},
-                     *link_socket_, counters_, Clock::now());
+                                     read_busy_time, mirror, config.underlay_mtu},
+                     *link_output, counters_, Clock::now());
   thread_->add_input(*link_socket_, [this](auto datagrams, TimePoint) {
     forwarder_->get_packet_router().handle_link_segments(datagrams);
   });
@@ -74,6 +80,15 @@ Expected<void> ForwarderThread::start_steering(const FrontendConfig& config,
     return make_system_error("set socket option IPV6_AUTOFLOWLABEL=0");
   }
   lease_duration_ = config.member.failure_timeout;
+  if (config.data_path == DataPath::dpdk) {
+    ASSIGN_OR_RETURN(port_edge_, PortEdge::open(config, make_link_member_id(incarnation),
+                                                *link_socket_, *thread_, counters_));
+    thread_->set_poller([this](TimePoint current_time, bool is_stale) {
+      return port_edge_->get_steering().poll_frames(forwarder_->get_packet_router(), current_time,
+                                                    is_stale);
+    });
+    return {};
+  }
   ASSIGN_OR_RETURN(steering_, KernelSteering::attach(config, make_link_member_id(incarnation),
                                                      get_link_endpoint(),
                                                      [this] { thread_->post_task([] {}); }));
@@ -101,6 +116,8 @@ void ForwarderThread::send_edge_probes(std::vector<EdgeProbe> probes) {
 void ForwarderThread::release_edge_input() {
   thread_->post_task([this] {
     if (edge_) edge_->release_input();
+    is_input_released_ = true;
+    if (port_edge_) port_edge_->set_lease({});
   });
 }
 
@@ -108,7 +125,8 @@ void ForwarderThread::set_edge_withdrawn(bool is_withdrawn) {
   thread_->post_task([this, is_withdrawn] {
     if (is_withdrawn && edge_) {
       log_warning("closing the edge, and leaving its traffic to other front ends");
-      if (steering_) steering_->set_lease({});
+      set_lease({});
+      if (port_edge_) port_edge_->get_steering().set_edge_open(false);
       thread_->remove_inputs_after(*link_socket_);
       forwarder_->get_packet_router().close_edge();
       edge_.reset();
@@ -121,17 +139,20 @@ void ForwarderThread::set_edge_withdrawn(bool is_withdrawn) {
 }
 
 std::vector<Metric> ForwarderThread::collect_metrics() const {
-  return {make_packet_metric("ipsecgw_frontend_received_packets_total",
-                             "Datagrams received at the edge.", counters_.received_from_peers,
-                             counters_.received_from_tenants),
-          make_packet_metric("ipsecgw_frontend_steered_packets_total",
-                             "Received datagrams that the kernel sent to workers.",
-                             counters_.steered_from_peers, counters_.steered_from_tenants),
-          make_packet_metric("ipsecgw_frontend_sent_packets_total", "Datagrams passed to the edge.",
-                             counters_.sent_to_peers, counters_.sent_to_tenants),
-          make_gauge("ipsecgw_frontend_edge_open", "1 once the front end accepts traffic.",
-                     is_edge_open_ ? 1 : 0),
-          make_gauge("ipsecgw_frontend_tunnels", "Tunnels in the steering table.", tunnel_count_)};
+  std::vector<Metric> metrics{
+      make_packet_metric("ipsecgw_frontend_received_packets_total",
+                         "Datagrams received at the edge.", counters_.received_from_peers,
+                         counters_.received_from_tenants),
+      make_packet_metric("ipsecgw_frontend_steered_packets_total",
+                         "Received datagrams that went to workers without the relay.",
+                         counters_.steered_from_peers, counters_.steered_from_tenants),
+      make_packet_metric("ipsecgw_frontend_sent_packets_total", "Datagrams passed to the edge.",
+                         counters_.sent_to_peers, counters_.sent_to_tenants),
+      make_gauge("ipsecgw_frontend_edge_open", "1 once the front end accepts traffic.",
+                 is_edge_open_ ? 1 : 0),
+      make_gauge("ipsecgw_frontend_tunnels", "Tunnels in the steering table.", tunnel_count_)};
+  if (port_edge_) std::ranges::move(port_edge_->collect_metrics(), std::back_inserter(metrics));
+  return metrics;
 }
 
 TimePoint ForwarderThread::finish_iteration(TimePoint current_time) {
@@ -145,7 +166,13 @@ TimePoint ForwarderThread::finish_iteration(TimePoint current_time) {
     edge_maintenance_time_ = current_time + edge_maintenance_interval;
     thread_->post_task([this] { maintain_edge(); });
   }
-  return deadline;
+  if (!port_edge_) return deadline;
+  return std::min(deadline, port_edge_->get_steering().finish_iteration(current_time));
+}
+
+void ForwarderThread::set_lease(TimePoint expiry_time) {
+  if (steering_) steering_->set_lease(expiry_time);
+  if (port_edge_ && !is_input_released_) port_edge_->set_lease(expiry_time);
 }
 
 void ForwarderThread::maintain_edge() {
@@ -154,7 +181,7 @@ void ForwarderThread::maintain_edge() {
 
 void ForwarderThread::open_edge() {
   // First, so that no packet waits in a socket while the program steers later ones.
-  if (steering_) steering_->set_lease(Clock::now() + lease_duration_);
+  set_lease(Clock::now() + lease_duration_);
   const Expected<void> result =
       SocketEdge::open(edge_config_, counters_.drops)
           .map([this](std::unique_ptr<SocketEdge>&& edge) {
@@ -163,6 +190,7 @@ void ForwarderThread::open_edge() {
             edge_->add_inputs(*thread_, forwarder_->get_packet_router());
             maintain_edge();
             is_edge_open_ = true;
+            if (port_edge_) port_edge_->get_steering().set_edge_open(true);
           });
   loop_.post_task([this, result] { handlers_.handle_edge_opened(result); });
 }
@@ -178,7 +206,7 @@ void ForwarderThread::post_events() {
     handlers_.handle_events(std::move(events));
     thread_->post_task([this, status_time] {
       are_events_in_flight_ = false;
-      if (steering_ && status_time) maintain_steering(*status_time);
+      if (status_time) maintain_steering(*status_time);
     });
   });
 }
@@ -186,6 +214,11 @@ void ForwarderThread::post_events() {
 // The status of status_time has passed through both threads. The lease ends before the front end
 // can be evicted for a silence that follows it.
 void ForwarderThread::maintain_steering(TimePoint status_time) {
+  if (port_edge_) {
+    if (port_edge_->get_steering().take_traffic_flag()) forwarder_->record_edge_traffic();
+    set_lease(edge_ && forwarder_->is_member() ? status_time + lease_duration_ : TimePoint());
+  }
+  if (!steering_) return;
   const PerEdgeSide<bool> has_traffic = steering_->collect_counts(counters_);
   steering_->collect_drops(forwarder_->get_packet_router().get_drop_accounts());
   if (std::ranges::count(has_traffic, true) > 0) forwarder_->record_edge_traffic();

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "data_plane/frontend/direct/kernel_steering.h"
+#include "data_plane/frontend/dpdk/port_edge.h"
 #include "data_plane/frontend/socket_edge.h"
 #include "data_plane/packet_io/udp_socket.h"
 #include "data_plane/steering/forwarder.h"
@@ -58,6 +59,7 @@ class ForwarderThread {
   void maintain_edge();
   void post_events();
   void maintain_steering(TimePoint status_time);
+  void set_lease(TimePoint expiry_time);
 
   EventLoop& loop_;
   const EdgeConfig edge_config_;
@@ -69,13 +71,15 @@ class ForwarderThread {
   std::unique_ptr<PacketThread> thread_;
 
   // Used only by the packet thread.
-  std::unique_ptr<KernelSteering> steering_;  // Null on the relay.
+  std::unique_ptr<KernelSteering> steering_;  // Only on the direct path.
+  std::unique_ptr<PortEdge> port_edge_;       // Only on DPDK.
   Duration lease_duration_{};
   int deferred_renewal_count_ = 0;
   std::optional<Forwarder> forwarder_;
   std::unique_ptr<SocketEdge> edge_;
   TimePoint edge_maintenance_time_;
   bool is_edge_withdrawn_ = false;
+  bool is_input_released_ = false;
   bool are_events_in_flight_ = false;
 };
 

@@ -49,6 +49,8 @@ void read_outside_fields(FieldReader& reader, FrontendConfig& config) {
       interface_condition = "BGP";
   } else if (config.data_path == DataPath::direct) {
     responder_condition = "`data_path: direct`";
+  } else if (config.data_path == DataPath::dpdk) {
+    responder_condition = "`data_path: dpdk`";
   }
   for (const std::string_view name : {"peer_routers", "tenant_routers"}) {
     if (!reader.has_field(name)) continue;
@@ -104,6 +106,7 @@ Expected<FrontendConfig> read_frontend_config(FieldReader& reader) {
       .advertised_vxlan_address = read_advertised_address(reader, "advertised_vxlan_address")};
   reject_wildcard(reader, "address", config.address);
   read_outside_fields(reader, config);
+  config.dpdk = read_dpdk_config(reader, config.data_path);
   RETURN_IF_ERROR(reader.get_status());
   return config;
 }

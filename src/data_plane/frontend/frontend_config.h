@@ -1,6 +1,7 @@
 // The configuration file of a front end.
 #pragma once
 
+#include "data_plane/dpdk/dpdk_config.h"
 #include "data_plane/edge_probes/outside_interfaces.h"
 #include "data_plane/edge_probes/responders.h"
 #include "data_plane/packet_io/data_path.h"
@@ -54,6 +55,7 @@ struct FrontendConfig {
   // ends of the group then share only these and the ports.
   std::optional<IpAddress> advertised_gateway_address;
   std::optional<IpAddress> advertised_vxlan_address;
+  DpdkConfig dpdk;
 };
 
 // `address`, the three endpoints and the required fields of MemberConfig have no default.

@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 
+#include "data_plane/dpdk/port_edge_output.h"
+#include "data_plane/dpdk/port_set.h"
+#include "data_plane/dpdk/worker_ports.h"
 #include "data_plane/edge_probes/node_edge_monitor.h"
 #include "data_plane/node/node_agent.h"
 #include "data_plane/node/node_settings.h"
@@ -55,9 +58,10 @@ struct WorkerThread {
   WorkerCounters counters;
   std::unique_ptr<UdpSocket> link_socket;
   std::unique_ptr<UdpSocket> ledger_socket;
-  std::unique_ptr<WorkerHost> host;
+  std::unique_ptr<WorkerPorts> ports;  // On DPDK.
   std::unique_ptr<PacketThread> thread;
-  std::unique_ptr<EthernetOutput> edge_output;  // On the direct path. It posts tasks to thread.
+  std::unique_ptr<RoutedOutput> edge_output;  // Null on the relay. It posts tasks to thread.
+  std::unique_ptr<WorkerHost> host;           // It holds buffers of edge_output.
 };
 
 // The packet threads of a node. The witness shares the first worker's thread: under load that
@@ -81,6 +85,7 @@ class DataPlane {
     link_options.accepts_steered_datagrams = true;
     link_options.accepts_zero_checksum = true;
     link_options.receive_message_count = link_messages_per_iteration;
+    if (config.data_path == DataPath::dpdk) RETURN_IF_ERROR(open_ports(config));
     for (WorkerIndex index = 0; index < config.worker_count; ++index) {
       WorkerThread& worker = workers_.emplace_back();
       ASSIGN_OR_RETURN(worker.link_socket, UdpSocket::open(link_options, worker.counters.drops));
@@ -88,24 +93,15 @@ class DataPlane {
                        UdpSocket::open(socket_options, worker.counters.drops));
       ASSIGN_OR_RETURN(worker.thread,
                        PacketThread::create(config.batch_interval, config.cpu_limit));
-      if (config.data_path == DataPath::direct) {
-        // Every iteration ends with a flush.
-        const auto start_iteration = [&worker] { worker.thread->post_task([] {}); };
-        ASSIGN_OR_RETURN(
-            worker.edge_output,
-            EthernetOutput::open(config.uses_af_xdp, start_iteration, worker.counters.drops));
-        worker.edge_output->set_pinned_destinations(add_default_destinations({}));
-        // After such a pause its tunnels have failed over, and no front end drops what it sends.
-        const Duration stall_timeout =
-            LivenessTimings(options_.ledger.failure_timeout).watchdog_timeout;
-        worker.thread->discard_input_after_stall(stall_timeout, worker.counters.drops);
-        worker.edge_output->discard_output_after_stall(stall_timeout);
-      }
-      DatagramOutput* ledger_output = worker.ledger_socket.get();
-      if (index == 0) ledger_output = &shared_port_.emplace(*worker.ledger_socket);
+      if (config.data_path != DataPath::relay) RETURN_IF_ERROR(open_edge_output(config, worker));
+      DatagramOutput& link_output =
+          worker.ports ? worker.ports->get_link_output() : *worker.link_socket;
+      DatagramOutput* ledger_output =
+          worker.ports ? &worker.ports->get_ledger_output() : worker.ledger_socket.get();
+      if (index == 0) ledger_output = &shared_port_.emplace(*ledger_output);
       worker.host = std::make_unique<WorkerHost>(
-          WorkerContext{index, options_, *worker.link_socket, *ledger_output, random_,
-                        worker.counters, worker.edge_output.get()});
+          WorkerContext{index, options_, link_output, *ledger_output, random_, worker.counters,
+                        worker.edge_output.get()});
     }
     witness_ = std::make_unique<WitnessHost>(options_.get_witness_options(),
                                              shared_port_->get_witness_output(), random_,
@@ -116,33 +112,33 @@ class DataPlane {
 
   // A thread reads its inputs in order. Ledger traffic comes last, so that the rounds and answers
   // that arrive while it processes packets do not wait for the next iteration.
-  void start_threads(Duration batch_interval) {
+  void start_threads(const NodeConfig& config) {
+    std::vector<WorkerReceiver*> receivers;
+    for (WorkerThread& worker : workers_) {
+      const PacketThread::BatchHandler link_handler =
+          std::bind_front(&WorkerHost::handle_link_datagrams, worker.host.get());
+      const PacketThread::BatchHandler ledger_handler =
+          std::bind_front(&DataPlane::handle_ledger_datagrams, this, std::ref(worker));
+      add_input(*worker.thread, *worker.link_socket, link_handler);
+      add_input(*worker.thread, *worker.ledger_socket, ledger_handler);
+      if (!worker.ports) continue;
+      WorkerReceiver& receiver = worker.ports->attach_thread(
+          *worker.thread,
+          {config.address, worker.link_socket->get_local_endpoint().port,
+           worker.ledger_socket->get_local_endpoint().port, config.dpdk.queue_size, link_handler,
+           ledger_handler},
+          worker.counters.drops);
+      for (WorkerReceiver* sibling : receivers) {
+        sibling->add_sibling(receiver);
+        receiver.add_sibling(*sibling);
+      }
+      receivers.push_back(&receiver);
+    }
     for (WorkerIndex index = 0; index < workers_.size(); ++index) {
-      WorkerThread& worker = workers_[index];
-      WorkerHost* host = worker.host.get();
-      PacketThread* thread = worker.thread.get();
-      WitnessHost* witness = index == 0 ? witness_.get() : nullptr;
-      add_input(*thread, *worker.link_socket,
-                std::bind_front(&WorkerHost::handle_link_datagrams, host));
-      add_input(*thread, *worker.ledger_socket, [=, this](auto datagrams, TimePoint current_time) {
-        if (witness == nullptr) return host->handle_ledger_datagrams(datagrams, current_time);
-        const SharedLedgerPort::Recipients recipients = shared_port_->split_batch(datagrams);
-        witness->handle_datagrams(recipients.witness, current_time);
-        host->handle_ledger_datagrams(recipients.worker, current_time);
-      });
-      worker.thread->start(
-          fmt::format("worker-{}", index), [=, this, &worker](TimePoint current_time) {
-            const Counter& sent_updates = worker.counters.ledger.sent_datagrams;
-            const std::uint64_t previous_update_count = sent_updates.get_value();
-            const TimePoint deadline = std::min(host->run_iteration(current_time),
-                                                current_time + options_.ledger.failure_timeout);
-            if (sent_updates.get_value() != previous_update_count) {
-              thread->defer_next_iteration(std::min(batch_interval, acknowledgement_delay));
-            }
-            if (witness == nullptr) return deadline;
-            shared_port_->send_batch({});
-            return std::min(deadline, witness->run_iteration(current_time));
-          });
+      workers_[index].thread->start(
+          fmt::format("worker-{}", index),
+          std::bind_front(&DataPlane::run_iteration, this, std::ref(workers_[index]),
+                          config.batch_interval));
     }
   }
 
@@ -190,10 +186,73 @@ class DataPlane {
     std::vector<const WorkerCounters*> counters;
     counters.reserve(workers_.size());
     for (const WorkerThread& worker : workers_) counters.push_back(&worker.counters);
-    return collect_worker_metrics(counters);
+    std::vector<Metric> metrics = collect_worker_metrics(counters);
+    if (ports_) std::ranges::move(ports_->collect_metrics(), std::back_inserter(metrics));
+    return metrics;
   }
 
  private:
+  void handle_ledger_datagrams(WorkerThread& worker, std::span<const ReceivedDatagram> datagrams,
+                               TimePoint current_time) {
+    if (&worker != &workers_.front())
+      return worker.host->handle_ledger_datagrams(datagrams, current_time);
+    const SharedLedgerPort::Recipients recipients = shared_port_->split_batch(datagrams);
+    witness_->handle_datagrams(recipients.witness, current_time);
+    worker.host->handle_ledger_datagrams(recipients.worker, current_time);
+  }
+
+  TimePoint run_iteration(WorkerThread& worker, Duration batch_interval, TimePoint current_time) {
+    const Counter& sent_updates = worker.counters.ledger.sent_datagrams;
+    const std::uint64_t previous_update_count = sent_updates.get_value();
+    TimePoint deadline = std::min(worker.host->run_iteration(current_time),
+                                  current_time + options_.ledger.failure_timeout);
+    if (sent_updates.get_value() != previous_update_count) {
+      worker.thread->defer_next_iteration(std::min(batch_interval, acknowledgement_delay));
+    }
+    if (&worker == &workers_.front()) {
+      shared_port_->send_batch({});
+      deadline = std::min(deadline, witness_->run_iteration(current_time));
+    }
+    return worker.ports ? std::min(deadline, worker.ports->finish_iteration(current_time))
+                        : deadline;
+  }
+
+  Expected<void> open_ports(const NodeConfig& config) {
+    const std::size_t inbox_count = config.worker_count > 1 ? WorkerReceiver::max_inbox_count : 0;
+    ASSIGN_OR_RETURN(ports_, PortSet::open(config.dpdk, config.worker_count,
+                                           config.dpdk.queue_size + inbox_count +
+                                               PortEdgeOutput::max_held_buffer_count));
+    return {};
+  }
+
+  Expected<void> open_edge_output(const NodeConfig& config, WorkerThread& worker) {
+    DropCounters& drops = worker.counters.drops;
+    // Every iteration ends with a flush.
+    const auto start_iteration = [&worker] { worker.thread->post_task([] {}); };
+    if (ports_) {
+      ASSIGN_OR_RETURN(const int interface_index,
+                       ports_->find_internal_interface(config.address, config.mtu));
+      ASSIGN_OR_RETURN(NextHopTable internal_next_hops, NextHopTable::open([] {}, interface_index));
+      ASSIGN_OR_RETURN(NextHopTable edge_next_hops, NextHopTable::open(start_iteration));
+      PortQueue& queue = ports_->add_queue(drops);
+      worker.ports =
+          std::make_unique<WorkerPorts>(queue, std::move(internal_next_hops), *worker.link_socket,
+                                        *worker.ledger_socket, config.mtu);
+      worker.edge_output =
+          std::make_unique<PortEdgeOutput>(std::move(edge_next_hops), queue, drops);
+    } else {
+      ASSIGN_OR_RETURN(worker.edge_output,
+                       EthernetOutput::open(config.uses_af_xdp, start_iteration, drops));
+    }
+    worker.edge_output->set_pinned_destinations(add_default_destinations({}));
+    // After such a pause its tunnels have failed over, and no front end drops what it sends.
+    const Duration stall_timeout =
+        LivenessTimings(options_.ledger.failure_timeout).watchdog_timeout;
+    worker.thread->discard_input_after_stall(stall_timeout, drops);
+    worker.edge_output->discard_output_after_stall(stall_timeout);
+    return {};
+  }
+
   Expected<void> open_rings(const IpAddress& address) {
     const auto get_port = [](const auto& socket) { return socket->get_local_endpoint().port; };
     std::vector<ReceiveRingOptions> options;
@@ -223,6 +282,7 @@ class DataPlane {
 
   NodeOptions options_;
   SecureRandom random_;
+  std::unique_ptr<PortSet> ports_;  // On DPDK.
   std::deque<WorkerThread> workers_;
   std::optional<SharedLedgerPort> shared_port_;
   std::unique_ptr<WitnessHost> witness_;
@@ -252,6 +312,33 @@ proto::NodeDescriptor make_descriptor(const NodeConfig& config, const Incarnatio
       config.worker_count, config.capacity, descriptor);
   data_plane.add_endpoints(descriptor);
   return descriptor;
+}
+
+std::vector<Metric> collect_node_metrics(AsioEventLoop& loop, const DataPlane& data_plane,
+                                         const NodeAgent& agent) {
+  std::vector<Metric> metrics = data_plane.collect_metrics();
+  const auto copy_set = [&](const auto& callback) { callback(agent.get_witness_set()); };
+  if (const auto set = call_on_loop<proto::WitnessSet>(loop, copy_set)) {
+    Metric& metric = metrics.emplace_back(Metric{
+        "ipsecgw_node_witness", "1 for each witness of this node's counters.", MetricType::gauge});
+    for (const proto::Witness& witness : set->witnesses()) {
+      metric.samples.push_back({{{"name", witness.name()}}, 1});
+    }
+  }
+  return metrics;
+}
+
+// A worker on DPDK sends only through ports.
+void reject_kernel_interfaces(FieldReader& reader, const NodeConfig& config) {
+  for (std::size_t side_index = 0; side_index < edge_side_count; ++side_index) {
+    for (const std::string& name : config.outside_interfaces[side_index]) {
+      if (std::ranges::count(config.dpdk.ports, name, &DpdkPortConfig::interface_name) > 0)
+        continue;
+      reader.reject_field(
+          interface_field_names[side_index],
+          fmt::format("expected an interface of dpdk.ports, got {}", quote_text(name)));
+    }
+  }
 }
 
 void leave_generation_with_counts(const std::string& counts) {
@@ -287,7 +374,13 @@ Expected<NodeConfig> read_node_config(FieldReader& reader) {
                         "`tenant_responders`, hosts beyond the routers that answer ping");
   }
   config.outside_interfaces = read_outside_interfaces(
-      reader, "node", config.data_path == DataPath::direct ? "`data_path: direct`" : "");
+      reader, "node",
+      config.data_path == DataPath::relay
+          ? ""
+          : fmt::format("`data_path: {}`",
+                        settings::data_path_type.format_value(config.data_path)));
+  config.dpdk = read_dpdk_config(reader, config.data_path);
+  if (config.data_path == DataPath::dpdk) reject_kernel_interfaces(reader, config);
   config.uses_af_xdp = settings::af_xdp.read_value(reader);
   config.mtu = settings::node_mtu.read_value(reader);
   config.underlay_mtu = settings::underlay_mtu.read_value(reader);
@@ -302,12 +395,14 @@ Expected<NodeConfig> read_node_config(FieldReader& reader) {
 }
 
 Expected<void> run_node(const NodeConfig& config) {
-  if (config.data_path == DataPath::direct) {
+  if (config.data_path != DataPath::relay) {
     RETURN_IF_ERROR(check_outside_interfaces(config.outside_interfaces, config.underlay_mtu));
   }
   const double cpu_share = std::min(config.cpu_limit, read_thread_cpu_share(config.worker_count));
-  ASSIGN_OR_RETURN(const proto::CostModel cost_model,
-                   calibrate_worker(config.address, config.mtu, cpu_share, config.data_path));
+  ASSIGN_OR_RETURN(
+      const proto::CostModel cost_model,
+      calibrate_worker(config.address, config.mtu, cpu_share,
+                       config.data_path == DataPath::relay ? DataPath::relay : DataPath::direct));
   release_free_memory();
   SecureRandom random;
   AsioEventLoop loop;
@@ -336,7 +431,7 @@ Expected<void> run_node(const NodeConfig& config) {
   std::optional<RelayNodeReporter> relay_reporter;
   const auto is_member = [&] { return agent.is_active(); };
   std::string egress_problem;
-  if (config.data_path == DataPath::direct) {
+  if (config.data_path != DataPath::relay) {
     const auto handle_state = [&](const std::string& problem) {
       egress_problem = problem;
       data_plane.set_egress_operational(problem.empty());
@@ -357,23 +452,11 @@ Expected<void> run_node(const NodeConfig& config) {
   if (const auto name = find_interface_name(config.address); name && config.worker_count > 1) {
     warn_of_address_hashing(*name, config.address.get_family());
   }
-  data_plane.start_threads(config.batch_interval);
+  data_plane.start_threads(config);
   RETURN_IF_ERROR(data_plane.pin_threads(config.worker_cores));
   log_info("node {node} started as incarnation {incarnation} with {} workers", config.member.name,
            incarnation.to_string(), config.worker_count);
-  const auto collect_metrics = [&] {
-    std::vector<Metric> metrics = data_plane.collect_metrics();
-    const auto copy_set = [&](const auto& callback) { callback(agent.get_witness_set()); };
-    if (const auto set = call_on_loop<proto::WitnessSet>(loop, copy_set)) {
-      Metric& metric = metrics.emplace_back(Metric{"ipsecgw_node_witness",
-                                                   "1 for each witness of this node's counters.",
-                                                   MetricType::gauge});
-      for (const proto::Witness& witness : set->witnesses()) {
-        metric.samples.push_back({{{"name", witness.name()}}, 1});
-      }
-    }
-    return metrics;
-  };
+  const auto collect_metrics = [&] { return collect_node_metrics(loop, data_plane, agent); };
   ProcessProbes probes{collect_metrics, [&](const CheckCallback& callback) {
                          if (!egress_problem.empty()) return callback(egress_problem);
                          callback(agent.is_active() ? "" : "the node has not joined the cluster");

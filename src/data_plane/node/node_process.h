@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "data_plane/dpdk/dpdk_config.h"
 #include "data_plane/edge_probes/outside_interfaces.h"
 #include "data_plane/packet_io/data_path.h"
 #include "data_plane/packet_io/packet_thread.h"
@@ -24,7 +25,8 @@ struct NodeConfig {
   double cpu_limit = 1;            // The share of a core that each worker may use.
   std::vector<int> worker_cores;   // Empty, or the only core of each worker.
   DataPath data_path = DataPath::relay;
-  OutsideInterfaces outside_interfaces;  // Used only on the direct path.
+  OutsideInterfaces outside_interfaces;  // Not used on the relay.
+  DpdkConfig dpdk;
   bool uses_af_xdp = true;
   CapacityOverride capacity;
   std::size_t mtu = 1500;  // Of the internal network.

@@ -7,12 +7,16 @@
 
 namespace ipsecgw::settings {
 
+inline constexpr std::array<std::string_view, 3> data_path_names{"relay", "direct", "dpdk"};
+
 inline constexpr SettingType<DataPath> data_path_type{
-    "relay|direct", "a data path",
+    "relay|direct|dpdk", "a data path",
     [](std::string_view text) {
-      return EnumParser<DataPath>{{"relay", "direct"}}(text);
+      return EnumParser<DataPath>{{data_path_names.begin(), data_path_names.end()}}(text);
     },
-    [](DataPath path) -> std::string { return path == DataPath::relay ? "relay" : "direct"; }};
+    [](DataPath path) -> std::string {
+      return std::string(data_path_names.at(static_cast<std::size_t>(path)));
+    }};
 
 inline constexpr Setting<DataPath> data_path{
     .path = "data_path",

@@ -1,6 +1,6 @@
 // Steering: from a packet to its tunnel, its worker and that worker's rate limit. This header is
-// both C, for frontend/steering_program.bpf.c, and C++, for packet_steering.cc. Each of the two
-// defines SteeringContext and the functions that are only declared here.
+// both C, for frontend/steering_program.bpf.c, and C++, for packet_steering.cc and
+// port_steering.cc. Each defines SteeringContext and the functions that are only declared here.
 #pragma once
 
 #include "steering_entries.h"
@@ -284,14 +284,18 @@ IPSECGW_STEERING_INLINE enum SteeringVerdict find_packet_worker(
   return is_worker_live(context, packet->worker_slot) ? verdict_accepted : verdict_no_worker;
 }
 
-// Several CPUs may charge one meter.
+// In the kernel, several CPUs may charge one meter.
 IPSECGW_STEERING_INLINE void add_meter_charge(__s64* charged_until, __s64 full_time,
                                               __u64 nanoseconds, __u64 max_nanoseconds) {
   if (nanoseconds > max_nanoseconds) nanoseconds = max_nanoseconds;
   if (*charged_until < full_time) {
     *charged_until = full_time + (__s64)nanoseconds;
   } else {
+#ifdef __cplusplus
+    *charged_until += (__s64)nanoseconds;
+#else
     __sync_fetch_and_add(charged_until, nanoseconds);
+#endif
   }
 }
 

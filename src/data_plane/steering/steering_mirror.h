@@ -47,6 +47,14 @@ namespace ipsecgw {
 // Charged at exactly its committed rate, a tunnel that sends that rate would never repay a burst.
 inline constexpr double committed_rate_factor = 1.25;
 
+// Returns the nanoseconds that a packet costs a commitment, or zero for none.
+[[nodiscard]] inline std::uint32_t get_committed_interval(std::uint64_t packets_per_second) {
+  if (packets_per_second == 0) return 0;
+  const MeterCost cost =
+      make_meter_cost(committed_rate_factor * static_cast<double>(packets_per_second));
+  return std::max(static_cast<std::uint32_t>(cost.nanoseconds_per_packet), 1U);
+}
+
 // In packets per second.
 struct TunnelCommitment {
   Vni vni = 0;

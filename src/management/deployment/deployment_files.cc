@@ -61,7 +61,7 @@ bool is_direct_node(const InventoryMachine& machine) {
   for (const auto& fields : machine.overrides_by_role.at(ProcessRole::node))
     file.merge_patch(fields);
   FieldReader reader(std::move(file));
-  return settings::data_path.read_value(reader) == DataPath::direct;
+  return settings::data_path.read_value(reader) != DataPath::relay;
 }
 
 // Checks what only the inventory knows that a valid front-end file needs.

@@ -1,5 +1,6 @@
 #include "management/deployment/unit_drop_ins.h"
 
+#include "data_plane/dpdk/dpdk_config.h"
 #include "data_plane/packet_io/packet_settings.h"
 
 namespace ipsecgw {
@@ -15,6 +16,22 @@ constexpr std::string_view packet_socket_privileges =
     "AmbientCapabilities=CAP_NET_RAW CAP_IPC_LOCK\n"
     "CapabilityBoundingSet=CAP_NET_RAW CAP_IPC_LOCK\n"
     "RestrictAddressFamilies=AF_PACKET AF_XDP\n";
+// CAP_NET_ADMIN attaches to the TAP interfaces, and CAP_IPC_LOCK lets VFIO pin the buffers.
+constexpr std::string_view dpdk_privileges =
+    "AmbientCapabilities=CAP_NET_ADMIN CAP_NET_RAW CAP_IPC_LOCK\n"
+    "CapabilityBoundingSet=CAP_NET_ADMIN CAP_NET_RAW CAP_IPC_LOCK\n"
+    "RestrictAddressFamilies=AF_PACKET\n"
+    "PrivateDevices=no\n"
+    "DevicePolicy=closed\n"
+    "DeviceAllow=/dev/net/tun rw\n"
+    "DeviceAllow=/dev/vfio/vfio rw\n"
+    "DeviceAllow=char-vfio rw\n";
+
+bool has_redirect_link(FieldReader& reader) {
+  return std::ranges::any_of(
+      read_dpdk_config(reader, DataPath::dpdk).ports,
+      [](const DpdkPortConfig& port) { return !port.redirect_link.empty(); });
+}
 
 std::pair<std::filesystem::path, std::string> make_drop_in(std::string_view unit,
                                                            std::string_view directives) {
@@ -28,8 +45,11 @@ std::map<std::filesystem::path, std::string> make_unit_drop_ins(
     const InventoryMachine& machine, ProcessRole role, const nlohmann::ordered_json& role_file) {
   if (role != ProcessRole::frontend && role != ProcessRole::node) return {};
   FieldReader reader(role_file);
-  const bool is_direct = settings::data_path.read_value(reader) == DataPath::direct;
-  std::string directives(is_direct ? bpf_privileges : "");
+  const DataPath data_path = settings::data_path.read_value(reader);
+  const bool is_direct = data_path == DataPath::direct;
+  const bool is_dpdk = data_path == DataPath::dpdk;
+  std::string directives(is_direct || (is_dpdk && has_redirect_link(reader)) ? bpf_privileges : "");
+  if (is_dpdk) directives += dpdk_privileges;
   if (role == ProcessRole::node) {
     if (is_direct) directives += packet_socket_privileges;
     return {make_drop_in("node", directives)};

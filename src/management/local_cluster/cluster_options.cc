@@ -30,8 +30,10 @@ PoolOptions LocalClusterOptions::get_pool_options() const {
 }
 
 bool LocalClusterOptions::uses_direct_path() const {
-  return settings.get_text("data_path") == "direct";
+  return settings.get_text("data_path") == "direct" || uses_dpdk();
 }
+
+bool LocalClusterOptions::uses_dpdk() const { return settings.get_text("data_path") == "dpdk"; }
 
 std::uint32_t LocalClusterOptions::get_machine_number(std::uint32_t node_number) const {
   const std::uint32_t index = node_number - 1;
@@ -62,13 +64,14 @@ void read_edge_options(FieldReader& reader, LocalClusterOptions& options) {
   read_option(reader, "gateway_address", IpAddress::parse, options.gateway_address);
   read_option(reader, "vxlan_address", IpAddress::parse, options.vxlan_address);
   if (options.uses_direct_path() && !(options.gateway_address && options.vxlan_address)) {
-    reader.reject_field("data_path", "direct needs --gateway-address and --vxlan-address");
+    reader.reject_field("data_path", options.settings.get_text("data_path").value() +
+                                         " needs --gateway-address and --vxlan-address");
   }
   read_option(reader, "frontend_placement", parse_frontend_placement, options.frontend_placement);
   if (options.frontend_placement == FrontendPlacement::separate) return;
   const std::uint32_t machine_count =
       options.machine_count.value_or(options.get_machine_number(options.node_count));
-  if (!options.uses_direct_path()) {
+  if (!options.uses_direct_path() || options.uses_dpdk()) {
     reader.reject_field("frontend_placement", "nodes needs --data-path direct");
   } else if (options.frontend_count > machine_count) {
     reader.reject_field("frontends", fmt::format("{} exceeds the {} machines of the nodes",

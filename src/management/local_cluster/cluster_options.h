@@ -34,7 +34,9 @@ struct LocalClusterOptions {
   bool operator==(const LocalClusterOptions&) const = default;
 
   [[nodiscard]] PoolOptions get_pool_options() const;
+  // Whether nodes send for themselves, as they also do on DPDK.
   [[nodiscard]] bool uses_direct_path() const;
+  [[nodiscard]] bool uses_dpdk() const;
   // Returns the number, from 1, of the machine or failure domain of a node.
   [[nodiscard]] std::uint32_t get_machine_number(std::uint32_t node_number) const;
   // Whether each node has a front end on its machine, which starts and stops with it.

@@ -6,6 +6,7 @@
 
 #include "data_plane/packet_io/routing/network_interface.h"
 #include "data_plane/packet_io/socket_address.h"
+#include "management/local_cluster/dpdk_links.h"
 #include "management/local_cluster/network_namespace.h"
 #include "shared/common/file.h"
 #include "shared/common/random.h"
@@ -63,7 +64,7 @@ Expected<int> find_edge_mtu(const Manifest& manifest) {
     }
     mtu = std::max(mtu, request.ifr_mtu);
   }
-  return std::min(mtu, max_veth_mtu);
+  return std::min(mtu, manifest.options.uses_dpdk() ? max_local_dpdk_mtu : max_veth_mtu);
 }
 
 // Each worker of a machine needs a transmit queue for its AF_XDP socket. Machine 1 has the most.
@@ -80,32 +81,62 @@ Expected<void> set_link_sysctl(std::string_view link, std::string_view name, int
   return set_network_sysctl(fmt::format("ipv4/conf/{}/{}", link, name), value);
 }
 
+// peer is the name and the options of the link's other end.
+Expected<void> create_router_link(const Manifest& manifest, const std::string& link,
+                                  const std::string& peer, std::uint32_t mtu) {
+  // The kernel forwards from a link without an address only if rp_filter is off everywhere.
+  RETURN_IF_ERROR(run_ip_commands(fmt::format(
+      "link add {0} group {1} address {2} mtu {3} type veth peer {4} address {5} mtu {3}\n"
+      "address add {6}/32 dev {0}\n"
+      "link set {0} up\n",
+      link, get_link_group(manifest), router_mac, mtu, peer, machine_mac,
+      manifest.internal_address.to_string())));
+  if (manifest.options.uses_dpdk()) RETURN_IF_ERROR(disable_transmit_offloads(link));
+  RETURN_IF_ERROR(set_link_sysctl(link, "route_localnet", 1));
+  return set_link_sysctl(link, "forwarding", 1);
+}
+
+// Lets the link receive from the router's own addresses. The greater of two rp_filter values
+// applies.
+Expected<void> accept_local_sources(const std::string& link) {
+  RETURN_IF_ERROR(set_link_sysctl(link, "accept_local", 1));
+  const bool is_filtered = read_text_file("/proc/sys/net/ipv4/conf/all/rp_filter") != "0\n";
+  return set_link_sysctl(link, "rp_filter", is_filtered ? 2 : 0);
+}
+
+// Only the front end's queries, which name its interface, select the route.
+Expected<void> create_frontend_port(const Manifest& manifest, const ProcessRecord& frontend) {
+  const auto [link, name] = get_frontend_links(manifest, frontend);
+  if (if_nametoindex(link.c_str()) != 0) return {};
+  RETURN_IF_ERROR(create_router_link(manifest, link, get_device_link(name), max_local_dpdk_mtu));
+  RETURN_IF_ERROR(create_port_interface(name, machine_mac, max_local_dpdk_mtu));
+  RETURN_IF_ERROR(set_link_sysctl(name, "route_localnet", 1));
+  for (const std::string& interface : {link, name})
+    RETURN_IF_ERROR(accept_local_sources(interface));
+  return run_ip_commands(fmt::format(
+      "link set {0} group {1} up\n"
+      "address add {2}/32 dev {0} scope global\n"
+      "neighbor add 169.254.0.1 lladdr {3} dev {0}\n"
+      "route add {4} via 169.254.0.1 dev {0} onlink table local metric {5}\n",
+      name, get_link_group(manifest), manifest.get_layout(frontend).data_address.to_string(),
+      router_mac, manifest.get_machine_prefix().to_string(), frontend.number));
+}
+
 Expected<void> create_router_links(const Manifest& manifest, const LocalMachine& machine,
                                    pid_t holder_pid) {
-  const auto format_commands = [&](std::string_view link, std::string_view peer, const auto& mtu) {
-    // The kernel forwards from a link without an address only if rp_filter is off everywhere.
-    return fmt::format(
-        "link add {0} group {1} address {2} mtu {3} type veth peer {4} address {5} mtu {3} "
-        "netns {6}\n"
-        "address add {7}/32 dev {0}\n"
-        "link set {0} up\n",
-        link, get_link_group(manifest), router_mac, mtu, peer, machine_mac, holder_pid,
-        manifest.internal_address.to_string());
+  const auto format_peer = [&](std::string_view name) {
+    return fmt::format("{} netns {}",
+                       manifest.options.uses_dpdk() ? get_device_link(name) : std::string(name),
+                       holder_pid);
   };
-  RETURN_IF_ERROR(run_ip_commands(
-      format_commands(machine.internal_link, "internal0",
-                      manifest.options.settings.get_text("mtu").value_or("")) +
-      format_commands(machine.edge_link,
-                      fmt::format("edge0 numtxqueues {}", count_edge_queues(manifest)),
-                      manifest.network.edge_mtu)));
-  for (const std::string& link : {machine.internal_link, machine.edge_link}) {
-    RETURN_IF_ERROR(set_link_sysctl(link, "route_localnet", 1));
-    RETURN_IF_ERROR(set_link_sysctl(link, "forwarding", 1));
-  }
-  // Nodes send from the router's own addresses. The greater of two rp_filter values applies.
-  RETURN_IF_ERROR(set_link_sysctl(machine.edge_link, "accept_local", 1));
-  const bool is_filtered = read_text_file("/proc/sys/net/ipv4/conf/all/rp_filter") != "0\n";
-  RETURN_IF_ERROR(set_link_sysctl(machine.edge_link, "rp_filter", is_filtered ? 2 : 0));
+  RETURN_IF_ERROR(create_router_link(manifest, machine.internal_link, format_peer("internal0"),
+                                     get_internal_mtu(manifest.options)));
+  RETURN_IF_ERROR(create_router_link(
+      manifest, machine.edge_link,
+      fmt::format("{} numtxqueues {}", format_peer("edge0"), count_edge_queues(manifest)),
+      manifest.network.edge_mtu));
+  // Nodes send from the group's addresses.
+  RETURN_IF_ERROR(accept_local_sources(machine.edge_link));
   if (has_ipv6_edge(manifest) &&
       !set_network_sysctl(fmt::format("ipv6/conf/{}/force_forwarding", machine.edge_link), 1) &&
       read_text_file("/proc/sys/net/ipv6/conf/all/forwarding") == "0\n") {
@@ -118,6 +149,12 @@ Expected<void> create_router_links(const Manifest& manifest, const LocalMachine&
 
 // Runs in the machine's namespace.
 Expected<void> configure_machine_links(const Manifest& manifest) {
+  if (manifest.options.uses_dpdk()) {
+    RETURN_IF_ERROR(
+        create_port_interface("internal0", machine_mac, get_internal_mtu(manifest.options)));
+    RETURN_IF_ERROR(
+        create_port_interface("edge0", machine_mac, static_cast<int>(manifest.network.edge_mtu)));
+  }
   // A new namespace inherits these from the initial one.
   RETURN_IF_ERROR(set_network_sysctl("ipv4/ip_forward", 0));
   for (const std::string_view link : {"all", "internal0", "edge0"}) {
@@ -190,6 +227,9 @@ Expected<void> plan_machine_network(Manifest& manifest) {
 }
 
 Expected<void> prepare_machine(Manifest& manifest, const ProcessRecord& process) {
+  if (process.role == ProcessRole::frontend && manifest.options.uses_dpdk()) {
+    return create_frontend_port(manifest, process);
+  }
   const std::optional<std::uint32_t> number = manifest.get_machine_number(process);
   if (!number) return {};
   if (!is_running(manifest.network.holders[*number])) {
@@ -231,7 +271,7 @@ Expected<void> route_to_frontend_machines(const Manifest& manifest) {
 }
 
 Expected<void> remove_machines(const Manifest& manifest) {
-  if (manifest.network.holders.empty()) return {};
+  if (manifest.network.holders.empty() && !manifest.options.uses_dpdk()) return {};
   // The links would also disappear with the namespaces, but later. This fails if there are none.
   std::ignore = run_ip_commands(fmt::format("link delete group {}", get_link_group(manifest)));
   for (const auto& [number, holder] : manifest.network.holders) {

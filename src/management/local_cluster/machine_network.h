@@ -1,4 +1,4 @@
-// The network of a local cluster on the direct path.
+// The network of a local cluster on the direct path. dpdk_links.h has what differs on DPDK.
 //
 // Each machine of nodes is a network namespace. The namespace of the caller is their router, and
 // has every other process. Two veth pairs connect a machine to it:

@@ -60,12 +60,6 @@ IpAddress offset_address(const IpAddress& address, std::uint32_t offset) {
 // Clusters can share these loopback addresses, because the kernel chooses the ports on them.
 IpPrefix get_shared_data_prefix() { return IpPrefix::parse("127.16.0.0/14").value(); }
 
-IpPrefix get_machine_prefix(const MachineNetwork& network) {
-  constexpr std::uint8_t length = 21;
-  return {offset_address(IpAddress::parse("127.128.0.0").value(), network.index << (32U - length)),
-          length};
-}
-
 }  // namespace
 
 std::string ProcessRecord::get_name() const {
@@ -118,7 +112,9 @@ Expected<ProcessRecord*> Manifest::find_process(std::string_view name) {
 
 std::string Manifest::get_failure_domain(const ProcessRecord& process) const {
   const std::optional<std::uint32_t> machine_number = get_machine_number(process);
-  const std::uint32_t number = machine_number.value_or(options.get_machine_number(process.number));
+  const std::uint32_t number = process.role == ProcessRole::frontend && machine_number
+                                   ? *machine_number
+                                   : options.get_machine_number(process.number);
   if (options.machine_count) return fmt::format("machine-{}", number);
   if (process.role != ProcessRole::node && !machine_number) return process.get_name();
   return fmt::format("{}-{}", options.nodes_per_failure_domain > 1 ? "domain" : "node", number);
@@ -126,7 +122,8 @@ std::string Manifest::get_failure_domain(const ProcessRecord& process) const {
 
 std::optional<std::uint32_t> Manifest::get_machine_number(const ProcessRecord& process) const {
   if (process.role == ProcessRole::node && options.uses_direct_path()) {
-    return options.get_machine_number(process.number);
+    // A DPDK port belongs to one process.
+    return options.uses_dpdk() ? process.number : options.get_machine_number(process.number);
   }
   if (process.role == ProcessRole::frontend &&
       options.frontend_placement == FrontendPlacement::nodes) {
@@ -143,18 +140,26 @@ LocalMachine Manifest::get_machine(std::uint32_t number) const {
           .edge_link = fmt::format("igw{:03x}-edge{}", network.index, number)};
 }
 
+IpPrefix Manifest::get_machine_prefix() const {
+  constexpr std::uint8_t length = 21;
+  return {offset_address(IpAddress::parse("127.128.0.0").value(), network.index << (32U - length)),
+          length};
+}
+
 std::vector<IpPrefix> Manifest::list_internal_prefixes() const {
-  return {{internal_address, 32}, get_shared_data_prefix(), get_machine_prefix(network)};
+  return {{internal_address, 32}, get_shared_data_prefix(), get_machine_prefix()};
 }
 
 ProcessLayout Manifest::get_layout(const ProcessRecord& process) const {
   constexpr std::uint32_t frontend_offset = 1024;  // Above the number of any node.
   const bool has_machine = get_machine_number(process).has_value();
+  const bool has_port = process.role == ProcessRole::frontend && options.uses_dpdk();
   const IpAddress first_address =
-      has_machine ? offset_address(get_machine_prefix(network).address,
-                                   process.role == ProcessRole::node ? 0 : frontend_offset)
-                  : offset_address(get_shared_data_prefix().address,
-                                   static_cast<std::uint32_t>(process.role) << 16U);
+      has_machine || has_port
+          ? offset_address(get_machine_prefix().address,
+                           process.role == ProcessRole::node ? 0 : frontend_offset)
+          : offset_address(get_shared_data_prefix().address,
+                           static_cast<std::uint32_t>(process.role) << 16U);
   const IpAddress data_address = offset_address(first_address, process.number);
   return {.role = process.role,
           .name = process.get_name(),

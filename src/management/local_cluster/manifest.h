@@ -44,6 +44,8 @@ struct Manifest {
   // Returns nullopt unless process runs in the network namespace of a machine.
   [[nodiscard]] std::optional<std::uint32_t> get_machine_number(const ProcessRecord& process) const;
   [[nodiscard]] LocalMachine get_machine(std::uint32_t number) const;
+  // Has the address of every process on a machine, or with a DPDK port.
+  [[nodiscard]] IpPrefix get_machine_prefix() const;
   // Together they contain the address of every process.
   [[nodiscard]] std::vector<IpPrefix> list_internal_prefixes() const;
   [[nodiscard]] ProcessLayout get_layout(const ProcessRecord& process) const;

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "management/local_cluster/dpdk_links.h"
 #include "management/local_cluster/network_namespace.h"
 #include "shared/common/document.h"
 #include "shared/common/file.h"
@@ -38,6 +39,7 @@ OrderedJson make_role_config(const std::filesystem::path& directory, const Manif
   if (process.role == ProcessRole::node && manifest.options.uses_direct_path()) {
     file["peer_interfaces"] = file["tenant_interfaces"] = "edge0";
   }
+  if (manifest.options.uses_dpdk()) set_dpdk_fields(manifest, process, file);
   return file;
 }
 

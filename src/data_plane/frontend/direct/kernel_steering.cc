@@ -42,33 +42,14 @@ Bytes copy_object_bytes(const Value& value) {
   return {bytes, bytes + sizeof(value)};
 }
 
-SteeringSide make_side(const Endpoint& endpoint, bool accepts_raw_esp) {
-  return {.address = to_steering_address(endpoint.address),
-          .port = htons(endpoint.port),
-          .accepts_raw_esp = accepts_raw_esp,
-          .is_ipv4 = endpoint.address.is_ipv4()};
-}
-
-SteeringProgramConfig make_program_config(const FrontendConfig& config,
-                                          const Endpoint& link_endpoint) {
-  SteeringProgramConfig result{
-      .link_port = htons(link_endpoint.port),
-      .is_link_ipv4 = link_endpoint.address.is_ipv4(),
-      .agent_budgets = default_agent_budgets,
-      .sides = {make_side(config.edge.nat_t_endpoint, config.edge.accepts_raw_esp),
-                make_side(config.edge.vxlan_endpoint, /*accepts_raw_esp=*/false)}};
-  result.sides[peer_side_index].ike_port = htons(config.edge.ike_endpoint.port);
+SteeringProgramConfig make_program_config(const Endpoint& link_endpoint) {
+  SteeringProgramConfig result{.link_port = htons(link_endpoint.port),
+                               .is_link_ipv4 = link_endpoint.address.is_ipv4(),
+                               .agent_budgets = default_agent_budgets};
   result.agent_budgets.hash_seed = SecureRandom().generate_integer<std::uint64_t>();
   const ByteSpan address = link_endpoint.address.get_bytes();
   std::memcpy(result.link_address, address.data(), address.size());
   return result;
-}
-
-std::uint32_t get_committed_interval(std::uint64_t packets_per_second) {
-  if (packets_per_second == 0) return 0;
-  const MeterCost cost =
-      make_meter_cost(committed_rate_factor * static_cast<double>(packets_per_second));
-  return std::max(static_cast<std::uint32_t>(cost.nanoseconds_per_packet), 1U);
 }
 
 }  // namespace
@@ -93,7 +74,7 @@ Expected<std::unique_ptr<KernelSteering>> KernelSteering::attach(
       std::move(object),
       {std::move(program_config), std::move(targets), std::move(workers), std::move(cpu_states)},
       WorkerPaths(std::move(next_hops), frontend, link_endpoint.address, config.mtu)));
-  steering->get_config() = make_program_config(config, link_endpoint);
+  steering->get_config() = make_program_config(link_endpoint);
   RETURN_IF_ERROR(steering->attach_programs(config));
   return steering;
 }
@@ -105,14 +86,9 @@ KernelSteering::KernelSteering(BpfObject object, Arrays arrays, WorkerPaths path
       fence_(arrays_.cpu_states.get_values<SteeringCpuState>()) {}
 
 Expected<void> KernelSteering::attach_programs(const FrontendConfig& config) {
-  std::map<std::string, unsigned> interfaces;
-  for (std::size_t side_index = 0; side_index < edge_side_count; ++side_index) {
-    ASSIGN_OR_RETURN(const auto side_interfaces, list_steering_interfaces(config.edge, side_index));
-    std::ranges::transform(side_interfaces, get_config().sides[side_index].interface_indexes,
-                           [](const auto& entry) { return entry.second; });
-    interfaces.insert(side_interfaces.begin(), side_interfaces.end());
-  }
-  for (const auto& [name, index] : interfaces) {
+  ASSIGN_OR_RETURN(const std::set<std::string> names,
+                   write_steering_sides(config.edge, get_config().sides));
+  for (const std::string& name : names) {
     ASSIGN_OR_RETURN(FileDescriptor attachment,
                      object_.attach_tc_ingress("ipsecgw_steer", name, ProgramPosition::first));
     attachments_.push_back(std::move(attachment));
@@ -125,7 +101,8 @@ Expected<void> KernelSteering::attach_programs(const FrontendConfig& config) {
     reset_bpf_options(options);
     options.flags = native_mode_flag;
     attachments_.emplace_back(bpf_link_create(object_.get_program_descriptor("ipsecgw_steer_xdp"),
-                                              static_cast<int>(index), BPF_XDP, &options));
+                                              static_cast<int>(if_nametoindex(name.c_str())),
+                                              BPF_XDP, &options));
     if (!attachments_.back().is_open()) {
       return make_system_error(fmt::format("attach the program of xdp_steering to '{}'", name));
     }

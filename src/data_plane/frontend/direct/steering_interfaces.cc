@@ -1,8 +1,10 @@
 #include "data_plane/frontend/direct/steering_interfaces.h"
 
+#include <arpa/inet.h>
 #include <net/if.h>
 
 #include "data_plane/packet_io/routing/network_interface.h"
+#include "data_plane/steering/steering_mirror.h"
 
 namespace ipsecgw {
 
@@ -26,6 +28,24 @@ Expected<std::map<std::string, unsigned>> list_steering_interfaces(const EdgeCon
     }
   }
   return interfaces;
+}
+
+Expected<std::set<std::string>> write_steering_sides(
+    const EdgeConfig& config, std::span<SteeringSide, edge_side_count> sides) {
+  std::set<std::string> names;
+  for (std::size_t side_index = 0; side_index < edge_side_count; ++side_index) {
+    const Endpoint& endpoint = config.get_endpoint(side_index);
+    SteeringSide& side = sides[side_index] = {.address = to_steering_address(endpoint.address),
+                                              .port = htons(endpoint.port),
+                                              .is_ipv4 = endpoint.address.is_ipv4()};
+    ASSIGN_OR_RETURN(const auto interfaces, list_steering_interfaces(config, side_index));
+    std::ranges::transform(interfaces, side.interface_indexes,
+                           [](const auto& entry) { return entry.second; });
+    for (const auto& [name, index] : interfaces) names.insert(name);
+  }
+  sides[peer_side_index].accepts_raw_esp = config.accepts_raw_esp;
+  sides[peer_side_index].ike_port = htons(config.ike_endpoint.port);
+  return names;
 }
 
 }  // namespace ipsecgw

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <map>
+#include <set>
 
+#include "data_plane/frontend/direct/steering_program_maps.h"
 #include "data_plane/frontend/frontend_config.h"
 
 namespace ipsecgw {
@@ -16,5 +18,9 @@ inline constexpr std::string_view loopback_interface_name = "lo";
 // one side. The loopback interface is always among them, because local senders use it.
 [[nodiscard]] Expected<std::map<std::string, unsigned>> list_steering_interfaces(
     const EdgeConfig& config, std::size_t side_index);
+
+// Describes the endpoints and those interfaces for a program. Returns the names of all interfaces.
+[[nodiscard]] Expected<std::set<std::string>> write_steering_sides(
+    const EdgeConfig& config, std::span<SteeringSide, edge_side_count> sides);
 
 }  // namespace ipsecgw

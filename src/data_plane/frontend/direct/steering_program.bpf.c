@@ -21,13 +21,6 @@ enum { loopback_index = 1, max_segment_count = 128 };
 // What becomes of a frame.
 enum Outcome { outcome_ignored, outcome_dropped, outcome_encapsulated };
 
-static __always_inline int is_side_interface(const struct SteeringSide* side, __u32 index) {
-  for (int position = 0; position < max_steering_interface_count; ++position) {
-    if (side->interface_indexes[position] == index) return 1;
-  }
-  return 0;
-}
-
 // Fills the first fields of packet, and returns whether the frame is a whole, plain IP packet for
 // one of the gateway's endpoints.
 static __always_inline int parse_outer_headers(const struct SteeringContext* context,

@@ -20,6 +20,13 @@ struct SteeringSide {
   __u32 interface_indexes[max_steering_interface_count];  // Followed by zeros.
 };
 
+IPSECGW_STEERING_INLINE int is_side_interface(const struct SteeringSide* side, __u32 index) {
+  for (int position = 0; position < max_steering_interface_count; ++position) {
+    if (side->interface_indexes[position] == index) return 1;
+  }
+  return 0;
+}
+
 // The rate and the depth of a bucket of packets. Its state is the time at which it is full again.
 struct PacketBudget {
   __s64 nanoseconds_per_packet;

@@ -16,6 +16,16 @@ constexpr Duration unresolved_retry_interval = 1s;
 
 }  // namespace
 
+FrameRoute CachedRoute::to_frame_route() {
+  const EthernetLink& link = *next_hop->link;
+  return FrameRoute{.destination_mac = link.destination_mac,
+                    .source_mac = link.source_mac,
+                    .interface_index = static_cast<std::uint32_t>(next_hop->key.first),
+                    .link_mtu = static_cast<std::uint16_t>(std::min(link.mtu, 0xffffU)),
+                    .route_mtu = mtu,
+                    .packet_id = &packet_id};
+}
+
 Expected<NextHopTable> NextHopTable::open(std::function<void()> notify_updates,
                                           int interface_index) {
   ASSIGN_OR_RETURN(RouteNetlink netlink, RouteNetlink::open(/*reports_changes=*/false));

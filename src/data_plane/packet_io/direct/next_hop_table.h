@@ -8,6 +8,7 @@
 #include <random>
 
 #include "data_plane/packet_io/direct/neighbor_resolver.h"
+#include "shared/packet/frame_port.h"
 #include "shared/packet/prefetch.h"
 
 namespace ipsecgw {
@@ -19,6 +20,9 @@ struct CachedNeighbor {
 };
 
 struct CachedRoute {
+  // Requires a next hop with a link.
+  [[nodiscard]] FrameRoute to_frame_route();
+
   CachedNeighbor* next_hop = nullptr;  // Null if the kernel has no route.
   std::uint32_t generation = 0;
   std::uint32_t packet_id = 0;     // The IP identification that was last used. It starts at random.

@@ -73,13 +73,7 @@ std::optional<FrameRoute> RoutedOutput::find_frame_route(const IpAddress& source
   if (next_hop == nullptr || !next_hop->link || unresolved_runs_.contains(next_hop->key)) {
     return std::nullopt;
   }
-  const EthernetLink& link = *next_hop->link;
-  return FrameRoute{.destination_mac = link.destination_mac,
-                    .source_mac = link.source_mac,
-                    .interface_index = static_cast<std::uint32_t>(next_hop->key.first),
-                    .link_mtu = static_cast<std::uint16_t>(std::min(link.mtu, 0xffffU)),
-                    .route_mtu = route.mtu,
-                    .packet_id = &route.packet_id};
+  return route.to_frame_route();
 }
 
 const CachedNeighbor* RoutedOutput::route_run(const DatagramRun& run) {

@@ -26,7 +26,8 @@ Expected<ifreq> query_interface(const std::string& name, unsigned command, void*
   name.copy(request.ifr_name, IF_NAMESIZE - 1);
   request.ifr_data = static_cast<char*>(data);
   const FileDescriptor descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  if (ioctl(descriptor.get_value(), command, &request) != 0) {
+  // ETHTOOL_SFEATURES returns positive flags for features that the interface cannot change.
+  if (ioctl(descriptor.get_value(), command, &request) < 0) {
     return make_system_error(fmt::format("query interface '{}'", name));
   }
   return request;
@@ -105,6 +106,19 @@ Expected<std::vector<std::string>> list_active_features(const std::string& name)
 
 bool is_vlan_tag_removal(const std::string& feature) {
   return feature == "rx-vlan-hw-parse" || feature == "rx-vlan-stag-hw-parse";
+}
+
+Expected<void> disable_features(const std::string& name, bool (*is_selected)(const std::string&)) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, list_feature_names(name));
+  const std::size_t block_count = count_feature_blocks(names);
+  // An ethtool_sfeatures, and then each block's mask of valid bits and their values.
+  std::vector<std::uint32_t> request{ETHTOOL_SFEATURES, static_cast<std::uint32_t>(block_count)};
+  request.resize(2 + 2 * block_count);
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    if (is_selected(names[index])) request[2 + 2 * (index / 32)] |= 1U << (index % 32);
+  }
+  RETURN_IF_ERROR(query_interface(name, SIOCETHTOOL, request.data()));
+  return {};
 }
 
 }  // namespace
@@ -198,16 +212,14 @@ Expected<void> check_vlan_tags_visible(const std::string& name) {
 }
 
 Expected<void> disable_vlan_tag_removal(const std::string& name) {
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, list_feature_names(name));
-  const std::size_t block_count = count_feature_blocks(names);
-  // An ethtool_sfeatures, and then each block's mask of valid bits and their values.
-  std::vector<std::uint32_t> request{ETHTOOL_SFEATURES, static_cast<std::uint32_t>(block_count)};
-  request.resize(2 + 2 * block_count);
-  for (std::size_t index = 0; index < names.size(); ++index) {
-    if (is_vlan_tag_removal(names[index])) request[2 + 2 * (index / 32)] |= 1U << (index % 32);
-  }
-  RETURN_IF_ERROR(query_interface(name, SIOCETHTOOL, request.data()));
-  return {};
+  return disable_features(name, is_vlan_tag_removal);
+}
+
+Expected<void> disable_transmit_offloads(const std::string& name) {
+  return disable_features(name, [](const std::string& feature) {
+    return feature.starts_with("tx-checksum") || feature.ends_with("segmentation") ||
+           feature == "tx-gso-list";
+  });
 }
 
 }  // namespace ipsecgw

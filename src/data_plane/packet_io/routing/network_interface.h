@@ -48,5 +48,7 @@ void warn_of_address_hashing(const std::string& name, AddressFamily family);
 [[nodiscard]] Expected<void> check_vlan_tags_visible(const std::string& name);
 
 [[nodiscard]] Expected<void> disable_vlan_tag_removal(const std::string& name);
+// The kernel then completes checksums and splits aggregates before the interface sends them.
+[[nodiscard]] Expected<void> disable_transmit_offloads(const std::string& name);
 
 }  // namespace ipsecgw

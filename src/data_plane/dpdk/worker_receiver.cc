@@ -1,0 +1,164 @@
+#include "data_plane/dpdk/worker_receiver.h"
+
+#include "data_plane/packet_io/direct/aggregate.h"
+
+namespace ipsecgw {
+namespace {
+
+constexpr std::size_t receive_burst_size = 64;
+// A flood that never lets the ring run empty still leaves most of the time to the worker.
+constexpr std::size_t max_port_read_count = 4096;
+
+bool is_excess(ByteSpan payload) {
+  return has_steered_header(payload) &&
+         (payload[offsetof(SteeredHeader, tunnel_index)] & steered_excess_flag) != 0;
+}
+
+}  // namespace
+
+WorkerReceiver::WorkerReceiver(Options options, PortQueue& queue, DropCounters& drops)
+    : options_(std::move(options)),
+      queue_(queue),
+      drops_(drops),
+      link_entries_(options_.queue_size),
+      link_datagrams_(batch_size) {
+  link_frames_.reserve(max_batch_count * batch_size);
+}
+
+void WorkerReceiver::add_sibling(WorkerReceiver& sibling) { siblings_.push_back({&sibling}); }
+
+PacketThread::InputState WorkerReceiver::poll_datagrams(TimePoint current_time, bool is_stale) {
+  bool is_backlogged = false;
+  bool has_input = false;
+  for (std::size_t port = 0; port < queue_.get_port_count(); ++port) {
+    const std::size_t count = read_port(port, current_time);
+    has_input |= count != 0;
+    is_backlogged |= count >= max_port_read_count;
+  }
+  if (!siblings_.empty()) exchange_entries();
+  has_input |= link_count_ != 0 || !ledger_datagrams_.empty();
+  if (is_stale) [[unlikely]] {
+    drops_.count_drop(DropReason::thread_stalled, ledger_datagrams_.size());
+    for (; link_count_ != 0; --link_count_) {
+      drop_entry(link_entries_[first_index_++ & (options_.queue_size - 1)],
+                 DropReason::thread_stalled);
+    }
+  } else if (!ledger_datagrams_.empty()) {
+    options_.handle_ledger_datagrams(ledger_datagrams_, current_time);
+  }
+  ledger_datagrams_.clear();
+  for (std::size_t count = 0; count < max_batch_count && link_count_ != 0; ++count) {
+    deliver_link_batch(current_time);
+  }
+  if (link_count_ == 0) first_index_ = 0;  // The ring's first entries stay in the cache.
+  using enum PacketThread::InputState;
+  if (is_backlogged || link_count_ != 0) return backlogged;
+  return has_input ? drained : empty;
+}
+
+void WorkerReceiver::release_datagrams() {
+  for (std::vector<Frame>* frames : {&link_frames_, &finished_frames_}) {
+    queue_.free_frames(*frames);
+    frames->clear();
+  }
+}
+
+std::size_t WorkerReceiver::read_port(std::size_t port, TimePoint current_time) {
+  const MacAddress mac_address = queue_.get_interface(port).mac_address;
+  std::array<Frame, receive_burst_size> storage;
+  std::size_t count = 0;
+  while (count < max_port_read_count) {
+    const std::span<const Frame> frames = queue_.receive_frames(port, storage);
+    for (const Frame& frame : frames) {
+      Entry entry{.buffer = frame.buffer, .receive_time = current_time};
+      // The kernel answers a port probe, which is an empty datagram, as on the other paths.
+      if (parse_plain_packet({frame.data, frame.size}, mac_address, entry.packet) &&
+          entry.packet.has_destination(options_.address) && !entry.packet.get_payload().empty()) {
+        if (has_port(entry.packet.destination_port)) [[likely]] {
+          accept_entry(entry);
+          continue;
+        }
+        if (pass_to_sibling(entry)) continue;
+      }
+      queue_.pass_to_kernel(port, frame, /*is_for_gateway_address=*/false, current_time);
+    }
+    count += frames.size();
+    if (frames.size() < storage.size()) break;
+  }
+  return count;
+}
+
+bool WorkerReceiver::pass_to_sibling(const Entry& entry) {
+  for (Sibling& sibling : siblings_) {
+    if (!sibling.receiver->has_port(entry.packet.destination_port)) continue;
+    sibling.entries.push_back(entry);
+    return true;
+  }
+  return false;
+}
+
+void WorkerReceiver::exchange_entries() {
+  for (auto& [receiver, entries] : siblings_) {
+    if (entries.empty()) continue;
+    std::unique_lock lock(receiver->inbox_mutex_);
+    std::vector<Entry>& inbox = receiver->inbox_;
+    const std::span accepted =
+        std::span(entries).first(std::min(entries.size(), max_inbox_count - inbox.size()));
+    inbox.insert(inbox.end(), accepted.begin(), accepted.end());
+    lock.unlock();
+    for (const Entry& entry : std::span(entries).subspan(accepted.size())) {
+      drop_entry(entry, DropReason::receive_buffer_full);
+    }
+    entries.clear();
+  }
+  std::unique_lock lock(inbox_mutex_);
+  inbox_.swap(taken_inbox_);
+  lock.unlock();
+  for (const Entry& entry : taken_inbox_) accept_entry(entry);
+  taken_inbox_.clear();
+}
+
+[[gnu::always_inline]] inline void WorkerReceiver::accept_entry(const Entry& entry) {
+  const PlainPacket& packet = entry.packet;
+  if (packet.destination_port == options_.ledger_port) [[unlikely]] {
+    ledger_datagrams_.push_back({.source = packet.get_source(),
+                                 .destination = {options_.address, options_.ledger_port},
+                                 .payload = packet.get_payload()});
+    finished_frames_.push_back({.buffer = entry.buffer});
+    return;
+  }
+  if (2 * link_count_ >= options_.queue_size) [[unlikely]] {
+    if (is_excess(packet.get_payload())) return drop_entry(entry, DropReason::above_fair_share);
+    if (link_count_ == options_.queue_size)
+      return drop_entry(entry, DropReason::receive_buffer_full);
+  }
+  link_entries_[(first_index_ + link_count_++) & (options_.queue_size - 1)] = entry;
+}
+
+void WorkerReceiver::drop_entry(const Entry& entry, DropReason reason) {
+  drops_.count_drop(reason);
+  const Frame frame{.buffer = entry.buffer};
+  queue_.free_frames({&frame, 1});
+}
+
+void WorkerReceiver::deliver_link_batch(TimePoint current_time) {
+  const std::span datagrams = std::span(link_datagrams_).first(std::min(link_count_, batch_size));
+  for (ReceivedDatagram& datagram : datagrams) {
+    const Entry& entry = link_entries_[first_index_++ & (options_.queue_size - 1)];
+    const PlainPacket& packet = entry.packet;
+    if (packet.is_ipv4) {
+      datagram.source.address = IpAddress::read_ipv4(packet.get_source_bytes());
+    } else {
+      datagram.source.address = IpAddress::read_ipv6(packet.get_source_bytes());
+    }
+    datagram.source.port = packet.source_port;
+    datagram.payload = packet.get_payload();
+    // A sibling may have read its clock after this thread.
+    datagram.queue_delay = std::max<Duration>(current_time - entry.receive_time, 0s);
+    datagram.buffer_handle = &(link_frames_.emplace_back().buffer = entry.buffer);
+  }
+  link_count_ -= datagrams.size();
+  options_.handle_link_datagrams(datagrams, current_time);
+}
+
+}  // namespace ipsecgw

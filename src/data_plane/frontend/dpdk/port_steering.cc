@@ -1,0 +1,293 @@
+#include "data_plane/frontend/dpdk/port_steering.h"
+
+#include "data_plane/packet_io/direct/steered_header.h"
+#include "shared/packet/ip_forwarding.h"
+
+namespace ipsecgw {
+namespace {
+
+// Each build of the steering function has its own SteeringContext, so this one must be internal.
+#include "data_plane/steering/steering_function.h"
+
+struct SteeringContext {
+  PortSteeringTable& table;
+  ByteSpan payload;
+};
+
+IPSECGW_STEERING_INLINE int read_packet_bytes(const SteeringContext* context, __u32 offset,
+                                              void* output, __u32 size) {
+  if (offset + size > context->payload.size()) return 0;
+  std::memcpy(output, &context->payload[offset], size);
+  return 1;
+}
+
+IPSECGW_STEERING_INLINE const NetworkEntry* find_network_entry(SteeringContext* context,
+                                                               __u32 vni) {
+  const PortSteeringTable::Network* network = context->table.find_network(vni);
+  return network != nullptr ? &network->entry : nullptr;
+}
+
+IPSECGW_STEERING_INLINE const NetworkValue* find_network_value(const SteeringContext* context,
+                                                               const NetworkKey* key) {
+  return context->table.find_network_value(*key);
+}
+
+IPSECGW_STEERING_INLINE __u32 get_tunnel_target(const SteeringContext* context,
+                                                __u32 tunnel_index) {
+  return context->table.get_tunnel(tunnel_index).target;
+}
+
+IPSECGW_STEERING_INLINE __u64 get_tunnel_network_uid(const SteeringContext* context,
+                                                     __u32 tunnel_index) {
+  return context->table.get_tunnel(tunnel_index).network_uid;
+}
+
+IPSECGW_STEERING_INLINE int is_worker_live(const SteeringContext* context, __u32 slot) {
+  return context->table.is_worker_live(slot) ? 1 : 0;
+}
+
+constexpr Duration path_refresh_interval = 1s;
+static_assert(device_headroom_size >= FrameTemplate::max_size + sizeof(SteeredHeader));
+
+SteeringAddress read_steering_source(const PlainPacket& packet) {
+  const std::uint8_t* bytes = packet.get_source_bytes();
+  if (packet.is_ipv4) return map_ipv4_address(read_big_endian<std::uint32_t>(bytes));
+  return {read_big_endian<std::uint64_t>(bytes), read_big_endian<std::uint64_t>(bytes + 8)};
+}
+
+bool charge_packet_meter(std::int64_t& charged_time, std::uint32_t interval, std::int64_t time) {
+  if (interval == 0) return false;
+  MeterState meter{charged_time, INT64_MIN};
+  const int has_credit = charge_meter(&meter, {interval, 0}, steering_burst_nanoseconds,
+                                      {time, /*packet_count=*/1, /*byte_count=*/0, UINT64_MAX});
+  charged_time = meter.packets_charged_until;
+  return has_credit != 0;
+}
+
+}  // namespace
+
+PortSteering::PortSteering(const FrontendConfig& config, PortSides port_sides,
+                           LinkMemberId frontend, UdpSocket& link_socket, NextHopTable next_hops,
+                           PortQueue& queue, PacketCounters& counters)
+    : edge_(config.edge),
+      link_endpoint_(link_socket.get_local_endpoint()),
+      port_sides_(std::move(port_sides)),
+      queue_(queue),
+      counters_(counters),
+      next_hops_(std::move(next_hops)),
+      link_output_(link_socket, next_hops_, queue, config.mtu),
+      table_(frontend, link_output_) {}
+
+PacketThread::InputState PortSteering::poll_frames(PacketRouter& router, TimePoint current_time,
+                                                   bool is_stale) {
+  using enum PacketThread::InputState;
+  PacketThread::InputState state = empty;
+  std::array<Frame, batch_size> storage;
+  // The ports take turns, so that a flood on one delays no other by more than a batch.
+  for (std::size_t count = 0; count < max_batch_count; ++count) {
+    bool has_full_batch = false;
+    for (std::size_t port = 0; port < queue_.get_port_count(); ++port) {
+      const std::span<const Frame> frames = queue_.receive_frames(port, storage);
+      if (frames.empty()) continue;
+      state = drained;
+      has_full_batch |= frames.size() == batch_size;
+      if (is_stale) [[unlikely]] {
+        counters_.drops.count_drop(DropReason::thread_stalled, frames.size());
+        queue_.free_frames(frames);
+      } else {
+        handle_batch(port, frames, router, current_time);
+      }
+    }
+    queue_.flush_frames();
+    if (!has_full_batch) return state;
+  }
+  return backlogged;
+}
+
+TimePoint PortSteering::finish_iteration(TimePoint current_time) {
+  const bool is_flushed = queue_.flush_frames();
+  if (next_hops_.apply_updates(current_time) || current_time >= path_refresh_time_) {
+    path_refresh_time_ = current_time + path_refresh_interval;
+    table_.update_paths();
+  }
+  return is_flushed ? TimePoint::max() : current_time + PortQueue::flush_retry_interval;
+}
+
+[[gnu::always_inline]] inline PortSteering::Recipient PortSteering::find_recipient(
+    const PlainPacket& packet, PerEdgeSide<bool> sides) const {
+  const auto is_for = [&packet](const Endpoint& endpoint) {
+    return packet.destination_port == endpoint.port && packet.has_destination(endpoint.address);
+  };
+  if (sides[peer_side_index] && is_for(edge_.nat_t_endpoint)) return nat_t;
+  if (sides[tenant_side_index] && is_for(edge_.vxlan_endpoint)) return vxlan;
+  if (is_for(link_endpoint_)) return link;
+  if (!sides[peer_side_index]) return kernel;
+  if (edge_.accepts_raw_esp && is_for({edge_.nat_t_endpoint.address, raw_esp_port})) return nat_t;
+  return is_for(edge_.ike_endpoint) ? ike : kernel;
+}
+
+[[gnu::always_inline]] inline bool PortSteering::charge_commitment(const SteeringPacket& packet,
+                                                                   std::int64_t time) {
+  PortSteeringTable::Tunnel& tunnel = table_.get_tunnel(packet.tunnel_index);
+  const std::uint32_t side = packet.is_from_tenant;
+  // Anyone can send ESP with a tunnel's SPI, so only that from its peer's address counts.
+  if (get_steering_class(&packet, tunnel.peer_address) == steering_class_from_other_address)
+    return false;
+  if (charge_packet_meter(tunnel.charged_times[side], tunnel.own_intervals[side], time))
+    return true;
+  if (tunnel.shared_interval == 0) return false;
+  PortSteeringTable::Network* network = table_.find_network(tunnel.vni);
+  return network != nullptr &&
+         charge_packet_meter(network->charged_times[side], tunnel.shared_interval, time);
+}
+
+[[gnu::always_inline]] inline bool PortSteering::steer_packet(Candidate& candidate,
+                                                              PacketRouter& router,
+                                                              TimePoint current_time,
+                                                              Frame& output) {
+  SteeringPacket& packet = candidate.packet;
+  const PlainPacket& plain = candidate.plain;
+  const Recipient recipient = packet.is_from_tenant != 0 ? vxlan : nat_t;
+  // IKE has tunnel index zero. Keepalives and edge probes have that too, or are malformed.
+  if (candidate.verdict != verdict_accepted || packet.tunnel_index == 0 ||
+      packet.may_be_neighbor_request != 0) [[unlikely]] {
+    defer_datagram(recipient, plain, candidate.buffer);
+    return false;
+  }
+  const SteeringContext context{table_};
+  SteeringVerdict verdict = find_packet_worker(&context, &packet);
+  if (verdict != verdict_accepted) [[unlikely]] {
+    drop_packet(candidate, verdict, router);
+    return false;
+  }
+  PortSteeringTable::Worker& worker = table_.get_worker(packet.worker_slot);
+  const std::int64_t time = to_steering_time(current_time);
+  const MutableByteSpan payload(plain.ip - sizeof(SteeredHeader),
+                                sizeof(SteeredHeader) + plain.ip_size);
+  if (!worker.headers.can_carry(payload.size())) [[unlikely]] {
+    if (relay_limiter_.take_tokens(current_time) || charge_commitment(packet, time)) {
+      defer_datagram(recipient, plain, candidate.buffer);
+    } else {
+      drop_packet(candidate, verdict_above_fair_share, router);
+    }
+    return false;
+  }
+  if (table_.get_tunnel(packet.tunnel_index).has_limits) [[unlikely]] {
+    auto& [limits, meters] = table_.get_policers(packet.tunnel_index);
+    verdict = apply_tunnel_limits(&limits, meters.data(), &packet,
+                                  {time, /*packet_count=*/1, packet.payload_size, UINT64_MAX});
+    if (verdict != verdict_accepted) {
+      drop_packet(candidate, verdict, router);
+      return false;
+    }
+  }
+  const std::uint32_t kind = recipient == vxlan ? steered_kind_tenant : steered_kind_esp;
+  const std::uint32_t flags = charge_commitment(packet, time) ? 0 : steered_excess_flag;
+  write_big_endian(payload.data(), kind << 24U | flags << 16U | packet.tunnel_index);
+  write_big_endian(&payload[offsetof(SteeredHeader, counter)], worker.counter++);
+  write_big_endian(&payload[offsetof(SteeredHeader, link_id)], worker.link_id);
+  write_big_endian<NetworkUid>(&payload[offsetof(SteeredHeader, network_uid)], packet.network_uid);
+  worker.headers.write_frame(payload, {}, output);
+  output.buffer = candidate.buffer;
+  return true;
+}
+
+// One packet's lookups are a chain of cache misses. Each pass starts the loads of the next.
+void PortSteering::handle_batch(std::size_t port, std::span<const Frame> frames,
+                                PacketRouter& router, TimePoint current_time) {
+  const MacAddress mac_address = queue_.get_interface(port).mac_address;
+  const PerEdgeSide<bool> sides = is_edge_open_ ? port_sides_[port] : PerEdgeSide<bool>{};
+  std::size_t candidate_count = 0;
+  for (const Frame& frame : frames) {
+    Candidate& candidate = candidates_[candidate_count];
+    const ByteSpan bytes(frame.data, frame.size);
+    const Recipient recipient =
+        parse_plain_packet({frame.data, frame.size}, mac_address, candidate.plain)
+            ? find_recipient(candidate.plain, sides)
+            : kernel;
+    if (recipient == kernel) [[unlikely]] {
+      queue_.pass_to_kernel(port, frame,
+                            has_ip_destination(bytes, edge_.nat_t_endpoint.address) ||
+                                has_ip_destination(bytes, edge_.vxlan_endpoint.address),
+                            current_time);
+      continue;
+    }
+    const ByteSpan payload = candidate.plain.get_payload();
+    if ((recipient != nat_t && recipient != vxlan) || payload.size() < steering_esp_header_size)
+        [[unlikely]] {
+      defer_datagram(recipient, candidate.plain, frame.buffer);
+      continue;
+    }
+    __builtin_prefetch(frame.data - sizeof(SteeredHeader), /*rw=*/1);
+    if (recipient == vxlan) {
+      __builtin_prefetch(payload.data() + steering_vxlan_headers_size + steering_ipv4_header_size);
+      table_.prefetch_network(read_big_endian<Vni>(&payload[4]) >> 8U);
+    } else {
+      __builtin_prefetch(
+          &table_.get_tunnel(get_tunnel_index(read_big_endian<Spi>(payload.data()))));
+    }
+    candidate.buffer = frame.buffer;
+    candidate.packet = {.source = read_steering_source(candidate.plain),
+                        .size = static_cast<std::uint32_t>(payload.size()),
+                        .is_from_tenant = recipient == vxlan};
+    ++candidate_count;
+  }
+  const std::span candidates = std::span(candidates_).first(candidate_count);
+  for (Candidate& candidate : candidates) {
+    SteeringContext context{table_, candidate.plain.get_payload()};
+    candidate.verdict = find_packet_tunnel(&context, &candidate.packet);
+    __builtin_prefetch(&table_.get_tunnel(candidate.packet.tunnel_index));
+  }
+  has_traffic_ |= !candidates.empty();
+  std::size_t steered_count = 0;
+  std::uint64_t tenant_count = 0;
+  std::uint64_t byte_count = 0;
+  for (Candidate& candidate : candidates) {
+    if (!steer_packet(candidate, router, current_time, output_frames_[steered_count])) continue;
+    ++steered_count;
+    tenant_count += candidate.packet.is_from_tenant;
+    byte_count += candidate.packet.size;
+  }
+  queue_.queue_frames(std::span(output_frames_).first(steered_count));
+  counters_.received_from_peers.increment(steered_count - tenant_count);
+  counters_.steered_from_peers.increment(steered_count - tenant_count);
+  counters_.received_from_tenants.increment(tenant_count);
+  counters_.steered_from_tenants.increment(tenant_count);
+  counters_.received_bytes.increment(byte_count);
+  if (!finished_frames_.empty()) deliver_datagrams(router, current_time);
+}
+
+void PortSteering::drop_packet(const Candidate& candidate, SteeringVerdict verdict,
+                               PacketRouter& router) {
+  (candidate.packet.is_from_tenant != 0 ? counters_.received_from_tenants
+                                        : counters_.received_from_peers)
+      .increment();
+  counters_.drops.count_drop(to_drop_reason(verdict));
+  router.get_drop_accounts().count_verdict(candidate.packet, verdict);
+  finished_frames_.push_back({.buffer = candidate.buffer});
+}
+
+void PortSteering::defer_datagram(Recipient recipient, const PlainPacket& packet,
+                                  FrameBuffer* buffer) {
+  finished_frames_.push_back({.buffer = buffer});
+  if (!has_valid_checksum(packet)) return counters_.drops.count_drop(DropReason::invalid_checksum);
+  const std::array endpoints{&edge_.ike_endpoint, &edge_.nat_t_endpoint, &edge_.vxlan_endpoint,
+                             &link_endpoint_};
+  datagrams_[recipient].push_back(
+      {.source = packet.get_source(),
+       .destination = {endpoints[recipient]->address, packet.destination_port},
+       .payload = packet.get_payload(),
+       .ds_field = get_ds_field({packet.ip, packet.ip_size})});
+}
+
+void PortSteering::deliver_datagrams(PacketRouter& router, TimePoint current_time) {
+  if (!datagrams_[ike].empty()) router.handle_ike_datagrams(datagrams_[ike], current_time);
+  if (!datagrams_[nat_t].empty()) router.handle_nat_t_datagrams(datagrams_[nat_t], current_time);
+  if (!datagrams_[vxlan].empty()) router.handle_vxlan_datagrams(datagrams_[vxlan]);
+  if (!datagrams_[link].empty()) router.handle_link_segments(datagrams_[link]);
+  for (std::vector<ReceivedDatagram>& datagrams : datagrams_) datagrams.clear();
+  queue_.free_frames(finished_frames_);
+  finished_frames_.clear();
+}
+
+}  // namespace ipsecgw
