@@ -176,7 +176,7 @@ bench-build: build
 	  --target ipsecgw-bench esp_benchmark node_benchmark
 
 bench: bench-build
-	$(AS_ROOT) scripts/bench.sh --runs 3 --summary build/bench/summary.json
+	$(AS_ROOT) scripts/bench.sh --runs 3 --bypass-runs 5 --summary build/bench/summary.json
 
 fuzz: test-packages
 	cmake --preset fuzz

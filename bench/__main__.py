@@ -14,7 +14,18 @@ from bench.runner import run_case
 from bench.summary import RATIOS, Results, compute_ratios, make_summary
 
 
-def format_measurement(measurement: Measurement) -> str:
+def format_bypass_measurement(measurement: Measurement) -> str:
+    rate, report = max(measurement.packets_per_second, 1), measurement.report
+    cores = measurement.cpu.cores
+    times = ", ".join(f"{role} {1e9 * count / rate:.0f}" for role, count in cores.items())
+    return (f"{1e9 * sum(cores.values()) / rate:.0f} ns per packet at {rate / 1000:,.0f} kpps "
+            f"({times}); loss {report['loss_ratio']:.3%}, p50 {report['p50_delay_us']} us, "
+            f"p99 {report['p99_delay_us']} us; ingress empty {report['starved_share']:.1%}, "
+            f"control plane {report['control_plane_cores']:.2f} cores"
+            + (f"; drops: {report['gateway_drops']}" if report["gateway_drops"] else ""))
+
+
+def format_kernel_measurement(measurement: Measurement) -> str:
     rate, cpu = max(measurement.packets_per_second, 1), measurement.cpu
     times = ", ".join(f"{role} {1e6 * count / rate:.2f}" for role, count in cpu.cores.items())
     text = (f"{1e6 * sum(cpu.cores.values()) / rate:.2f} us per packet at {rate / 1000:,.0f} kpps "
@@ -28,6 +39,12 @@ def format_measurement(measurement: Measurement) -> str:
             text += f"; drops: {drops}"
         if not report["is_valid"]:
             text += f"; {report['failures'][0]}"
+    return text
+
+
+def format_measurement(measurement: Measurement) -> str:
+    text = (format_bypass_measurement(measurement) if "starved_share" in measurement.report
+            else format_kernel_measurement(measurement))
     if measurement.unmet_conditions:
         text += f"; unmet: {', '.join(measurement.unmet_conditions)}"
     return text
@@ -53,8 +70,10 @@ def main() -> None:
                         metavar="CASE[,FIELD=VALUE...]",
                         help="cases and fields of bench/cases.py (default: the standard cases)")
     parser.add_argument("--runs", type=int, default=1, help="runs of each case (default: 1)")
+    parser.add_argument("--bypass-runs", type=int, metavar="RUNS",
+                        help="runs of each case on memif links (default: as --runs)")
     parser.add_argument("--profile", type=Path, metavar="FILE",
-                        help="record one second of the last trial with perf")
+                        help="record the last trial with perf")
     parser.add_argument("--summary", type=Path, metavar="FILE",
                         help="also measure the roofline, and write all figures as JSON")
     arguments = parser.parse_args()
@@ -66,9 +85,12 @@ def main() -> None:
     # Like SIGINT, SIGTERM then unwinds the stack, which stops the cluster.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     results: Results = {name: [] for name in cases}
-    for _ in range(arguments.runs):
+    bypass_run_count = arguments.bypass_runs or arguments.runs
+    for run_index in range(max(arguments.runs, bypass_run_count)):
         seed = secrets.randbits(32)
         for name, case in cases.items():
+            if run_index >= (bypass_run_count if case.uses_memif() else arguments.runs):
+                continue
             if case.load_of:
                 load = results[case.load_of][-1].offered_rate
                 case = replace(case, packet_rate=load * case.load_percent // 100)

@@ -9,7 +9,7 @@ from harness.cluster import IPSECGW
 
 @dataclass(frozen=True)
 class Case:
-    system: str = "ipsecgw"  # Or worker_memory, dpdk, dpdk_memory or strongswan.
+    system: str = "ipsecgw"  # Or worker_memory, dpdk, dpdk_memory, strongswan or bypass[_dpdk].
     seconds: int = 3  # Of the measurement window.
 
     shape: str = "mixed"
@@ -44,6 +44,21 @@ class Case:
     tenants: int = 0  # 0 selects the default of a scenario.
     routes: int = 1  # Of each network.
 
+    # For memif links only, where the gateway sets the load.
+    trials: int = 3
+    packets: int = 6_000_000  # Of each trial. Each needs 1.1 KB of memory.
+    ring_size: int = 4096
+    queued_frames: int = 2048  # How many may wait in all rings together.
+    window: int = 4096  # How many may be in flight.
+    tamper: int = 0  # If 1, the captured output is falsified, and so the run must fail.
+    # For bypass_dpdk only.
+    cpu_crypto: int = 0
+    crypto_driver: str = "aesni_gcm"
+    burst_size: int = 64
+
+    def uses_memif(self) -> bool:
+        return self.system.startswith("bypass")
+
     def count_cores(self) -> dict[str, int]:
         """Return the gateway's number of cores for each kind of thread."""
         if self.system != "ipsecgw":
@@ -69,6 +84,11 @@ BULK = replace(MIXED, shape="bulk", gso=1, queues=1, napi_cores=2, packet_rate=8
 RELAY = Case(queues=4, napi_cores=4, packet_rate=100_000)
 # A competitor has the tunnels of one node.
 DPDK = Case(system="dpdk", tunnels=2000, napi_cores=1, coalescing_us=200)
+# The fastest settings found (journal/bypass-benchmark.md).
+BYPASS_DPDK = Case(system="bypass_dpdk", ring_size=512, queued_frames=512)
+BYPASS_CASES = {"bypass": Case(system="bypass"),
+                "bypass_dpdk": BYPASS_DPDK,
+                "bypass_cpu_crypto": replace(BYPASS_DPDK, cpu_crypto=1)}
 
 STANDARD_CASES = {
     "mixed": MIXED,
@@ -81,6 +101,9 @@ STANDARD_CASES = {
     "bulk_dpdk": replace(DPDK, shape="bulk", coalescing_us=400),
     "worker_memory": Case(system="worker_memory", tunnels=2000, seconds=1),
     "mixed_dpdk_memory": replace(DPDK, system="dpdk_memory", seconds=2),
+    **{name + suffix: replace(case, tunnels=tunnel_count)
+       for suffix, tunnel_count in (("", 2000), ("_15000", 15_000))
+       for name, case in BYPASS_CASES.items()},
 }
 CASES = {
     **STANDARD_CASES,
@@ -117,4 +140,8 @@ def parse_case(text: str) -> Case:
         raise ValueError(f"search: expected full, down or none, but got {fields['search']!r}")
     if fields["packet_rate"] == 0:
         raise ValueError("packet_rate: expected at least 1")
+    if fields["ring_size"].bit_count() != 1:
+        raise ValueError(f"ring_size: expected a power of two, but got {fields['ring_size']}")
+    if fields["trials"] == 0:
+        raise ValueError("trials: expected at least 1")
     return Case(**fields)

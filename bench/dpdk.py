@@ -3,6 +3,7 @@
 import functools
 import re
 import shutil
+import subprocess
 from pathlib import Path
 
 from bench.gateway import ExternalGateway, Tunnel
@@ -12,6 +13,17 @@ from harness.process import REPOSITORY_DIRECTORY, run_command, run_in_background
 SOURCE_DIRECTORY = Path("/usr/share/dpdk/examples/ipsec-secgw")
 BUILD_DIRECTORY = REPOSITORY_DIRECTORY / "build/bench/ipsec-secgw"
 WAN_PORT, LAN_PORT = 0, 1
+# The program requires RSS and checksum offload, which virtual devices lack.
+VIRTUAL_DEVICE_EDITS = {"RTE_ETH_MQ_RX_RSS,": "RTE_ETH_MQ_RX_NONE,",
+                        "RTE_ETH_RX_OFFLOAD_CHECKSUM,": "0,"}
+
+
+def edit_source(path: Path, replacements: dict[str, str]) -> None:
+    text = path.read_text()
+    for old_text, new_text in replacements.items():
+        assert old_text in text, f"{path} does not contain {old_text!r}"
+        text = text.replace(old_text, new_text)
+    path.write_text(text)
 
 
 @functools.cache
@@ -19,16 +31,14 @@ def build_executable() -> Path:
     executable = BUILD_DIRECTORY / "build/ipsec-secgw"
     if not executable.exists():
         shutil.copytree(SOURCE_DIRECTORY, BUILD_DIRECTORY, dirs_exist_ok=True)
-        # The program requires RSS and checksum offload, which virtual devices lack.
-        source = BUILD_DIRECTORY / "ipsec-secgw.c"
-        source.write_text(source.read_text().replace("RTE_ETH_MQ_RX_RSS,", "RTE_ETH_MQ_RX_NONE,")
-                          .replace("RTE_ETH_RX_OFFLOAD_CHECKSUM,", "0,"))
+        edit_source(BUILD_DIRECTORY / "ipsec-secgw.c", VIRTUAL_DEVICE_EDITS)
         # LDFLAGS follows the -march of pkg-config in the one command that compiles and links.
         run_command(["make", "-C", BUILD_DIRECTORY, "LDFLAGS=-march=native"], timeout=600)
     return executable
 
 
-def format_config(tunnels: list[Tunnel]) -> str:
+def format_config(tunnels: list[Tunnel], uses_cpu_crypto: bool = True) -> str:
+    action = " type cpu-crypto" if uses_cpu_crypto else ""
     lines = [f"rt ipv4 dst {PEER_RANGE} port {WAN_PORT}",
              f"rt ipv4 dst {NETWORK_PREFIX_RANGE} port {LAN_PORT}",
              f"neigh port {WAN_PORT} {ROUTER_MAC}", f"neigh port {LAN_PORT} {ROUTER_MAC}"]
@@ -40,8 +50,14 @@ def format_config(tunnels: list[Tunnel]) -> str:
             lines += [f"sp ipv4 {direction} esp protect {tunnel['spi']} pri 1 src {source[0]} "
                       f"dst {destination[0]} sport 0:65535 dport 0:65535",
                       f"sa {direction} {tunnel['spi']} aead_algo aes-256-gcm aead_key {key} "
-                      f"mode ipv4-tunnel src {source[1]} dst {destination[1]} type cpu-crypto"]
+                      f"mode ipv4-tunnel src {source[1]} dst {destination[1]}{action}"]
     return "\n".join(lines) + "\n"
+
+
+def wait_for_main_loop(process: subprocess.Popen[bytes], log_path: Path) -> None:
+    wait_until(lambda: process.poll() is not None or "main loop" in log_path.read_text(),
+               "ipsec-secgw has started", timeout=180)
+    assert process.poll() is None, log_path.read_text()[-2000:]
 
 
 class DpdkGateway(ExternalGateway):
@@ -74,9 +90,7 @@ class DpdkGateway(ExternalGateway):
                    f"--config=({WAN_PORT},0,{core}),({LAN_PORT},0,{core})"]
         self.log_path = testbed.directory / "ipsec-secgw.log"
         process = testbed.resources.enter_context(run_in_background(command, self.log_path))
-        wait_until(lambda: process.poll() is not None or "main loop" in self.log_path.read_text(),
-                   "ipsec-secgw has started")
-        assert process.poll() is None, self.log_path.read_text()[-2000:]
+        wait_for_main_loop(process, self.log_path)
         self.process_roles = {process.pid: "ipsec-secgw"}
         self.edge_threads = [process.pid]
 

@@ -1,7 +1,6 @@
 """Trials of traffic through a gateway, each with the gateway's CPU time."""
 
 import contextlib
-import json
 import subprocess
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -11,8 +10,8 @@ from bench.accounting import CpuUsage, FrameCounts, find_misplaced_work, measure
 from bench.affinity import (confine_processes, find_kernel_threads, find_threads,
                             make_affinity_prefix, pin_threads)
 from bench.gateway import ExternalGateway, Gateway
-from bench.testbed import GATEWAY_ADDRESS, GATEWAY_MAC, ROUTER_MAC, VXLAN_ADDRESS, Testbed
-from harness.process import BINARY_DIRECTORY
+from bench.generator import GeneratorProcess
+from bench.testbed import Testbed
 
 # Under load the generator's NAPI threads wake up from a timer, and not at the gateway's expense.
 GENERATOR_COALESCING_US = 50
@@ -31,32 +30,25 @@ class Measurement:
     # The other trials of the search that chose this one, in their order.
     other_trials: list["Measurement"] = field(default_factory=list)
 
-    def compute_efficiency(self) -> float:
+    def compute_efficiency(self, omitted_role: str = "") -> float:
         """Return packets per CPU-second."""
-        return self.packets_per_second / sum(self.cpu.cores.values())
+        return self.packets_per_second / sum(count for role, count in self.cpu.cores.items()
+                                             if role != omitted_role)
 
 
-def start_generator(gateway: Gateway, seed: int) -> subprocess.Popen[str]:
+def start_generator(gateway: Gateway, seed: int) -> GeneratorProcess:
     testbed = gateway.testbed
     thread_count = min(32, max(1, len(testbed.generator_cores) * 5 // 7))
-    scenario_path = testbed.directory / "scenario.json"
-    scenario_path.write_text(json.dumps(testbed.case.make_scenario(thread_count)))
-    options_path = testbed.directory / "options.json"
-    options_path.write_text(json.dumps({
-        "gateway_kind": gateway.kind, "state_directory": str(testbed.directory / "cluster"),
-        "seed": seed, "gateway_address": GATEWAY_ADDRESS, "vxlan_address": VXLAN_ADDRESS,
-        "network_namespace": testbed.generator_namespace.path,
-        "peer_interface": testbed.get_generator_index(gateway.ingress_links[0]),
-        "tenant_interface": testbed.get_generator_index(gateway.ingress_links[-1]),
-        "node_interfaces": [{"node": node, "interface": testbed.get_generator_index(link)}
-                            for node, link in gateway.ingress_links_by_node.items()],
-        "gateway_mac": GATEWAY_MAC, "router_mac": ROUTER_MAC}))
-    generator = testbed.resources.enter_context(subprocess.Popen(
-        [*testbed.namespace.command_prefix, *make_affinity_prefix(testbed.generator_cores),
-         BINARY_DIRECTORY / "ipsecgw-bench", scenario_path, options_path],
-        stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
-    testbed.resources.callback(generator.kill)
-    return generator
+    return GeneratorProcess(
+        testbed.resources, testbed.directory,
+        [*testbed.namespace.command_prefix, *make_affinity_prefix(testbed.generator_cores)],
+        testbed.case.make_scenario(thread_count),
+        {"gateway_kind": gateway.kind, "state_directory": str(testbed.directory / "cluster"),
+         "seed": seed, "network_namespace": testbed.generator_namespace.path,
+         "peer_interface": testbed.get_generator_index(gateway.ingress_links[0]),
+         "tenant_interface": testbed.get_generator_index(gateway.ingress_links[-1]),
+         "node_interfaces": [{"node": node, "interface": testbed.get_generator_index(link)}
+                             for node, link in gateway.ingress_links_by_node.items()]})
 
 
 def pin_gateway(gateway: Gateway) -> dict[int, str]:
@@ -83,16 +75,16 @@ def pin_generator(testbed: Testbed, pid: int) -> None:
 
 
 class TrafficSession:
-    """The generator, with its tunnels connected. tools/bench/traffic_run.h has the protocol."""
+    """The generator, with its tunnels connected."""
 
     def __init__(self, gateway: Gateway, seed: int, profile_path: Path | None = None) -> None:
         self.gateway = gateway
         self.profile_path = profile_path
         self.generator = start_generator(gateway, seed)
         if isinstance(gateway, ExternalGateway):
-            gateway.start_with_tunnels(self._read_line())
-            self._write_line("configured")
-        self._read_line()
+            gateway.start_with_tunnels(self.generator.read_line())
+            self.generator.write_line("configured")
+        self.generator.read_line()
         gateway.finish_setup()
         pin_generator(gateway.testbed, self.generator.pid)
         self.process_roles = gateway.process_roles | pin_gateway(gateway)
@@ -100,11 +92,11 @@ class TrafficSession:
     def run_trial(self, packet_rate: int, seconds: float) -> Measurement:
         testbed = self.gateway.testbed
         begin_counts = FrameCounts.read(testbed)
-        self._write_line({"load_factor": packet_rate / testbed.case.packet_rate,
-                          "milliseconds": round(1000 * seconds)})
+        self.generator.write_line({"load_factor": packet_rate / testbed.case.packet_rate,
+                                   "milliseconds": round(1000 * seconds)})
         with self._start_profiler():
-            cpu = measure_cpu_usage(testbed, self.process_roles, self._read_line())
-        result = self._read_line()
+            cpu = measure_cpu_usage(testbed, self.process_roles, self.generator.read_line())
+        result = self.generator.read_line()
         report = result["report"]
         # No load excuses these, so a lower one must not hide them.
         assert not any(report[name] for name in SAFETY_FIELDS), report["failures"]
@@ -121,12 +113,3 @@ class TrafficSession:
         return subprocess.Popen(
             ["perf", "record", "--quiet", "-g", "--freq", "2500", "--no-buildid", "--cpu", cores,
              "-o", self.profile_path, "sleep", "1"])
-
-    def _read_line(self) -> Any:
-        assert self.generator.stdout
-        line = self.generator.stdout.readline()
-        assert line, f"ipsecgw-bench exited with {self.generator.wait()}"
-        return json.loads(line)
-
-    def _write_line(self, value: object) -> None:
-        print(json.dumps(value), file=self.generator.stdin, flush=True)

@@ -5,6 +5,7 @@ import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+from bench.bypass.measurement import run_bypass_case
 from bench.cases import Case
 from bench.dpdk import DpdkGateway
 from bench.dpdk_memory import measure_from_memory
@@ -32,6 +33,8 @@ def run_case(case: Case, seed: int, report_trial: Callable[[Measurement], None],
     """Call report_trial after each trial of a search."""
     if case.system == "worker_memory":
         return measure_worker(case)
+    if case.uses_memif():
+        return run_bypass_case(case, seed, report_trial, profile_path)
     with create_testbed(case) as testbed:
         if case.system == "dpdk_memory":
             return measure_from_memory(testbed, seed)

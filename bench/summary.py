@@ -17,8 +17,12 @@ RATIOS = {
     "one_hop_vs_dpdk": ("one_hop", "mixed_dpdk"),
     "worker_vs_dpdk_memory": ("worker_memory", "mixed_dpdk_memory"),
     "fan_out_ratio": ("fan_out_16", "fan_out_4"),
+    **{f"{judged}_vs_{competitor}{suffix}": (f"bypass{suffix}", f"bypass_{competitor}{suffix}")
+       for suffix in ("", "_15000") for competitor in ("dpdk", "cpu_crypto")
+       for judged in ("bypass", "bypass_node")},
 }
 REPORT_FIELDS = ("seed", "delivered_gbps", "loss_ratio", "p50_delay_us", "p99_delay_us")
+BYPASS_REPORT_FIELDS = ("control_plane_cores", "starved_share")
 
 
 def describe_range(values: Iterable[float]) -> dict[str, float]:
@@ -32,7 +36,8 @@ def describe_run(run: Measurement) -> dict[str, Any]:
             "packets_per_second": run.packets_per_second, **dataclasses.asdict(run.cpu),
             "unmet_conditions": run.unmet_conditions,
             "other_trials": [describe_run(trial) for trial in run.other_trials],
-            **{name: run.report.get(name) for name in REPORT_FIELDS}}
+            **{name: run.report.get(name) for name in REPORT_FIELDS},
+            **{name: run.report[name] for name in BYPASS_REPORT_FIELDS if name in run.report}}
 
 
 def compute_ratios(results: Results) -> dict[str, Any]:
@@ -44,7 +49,8 @@ def compute_ratios(results: Results) -> dict[str, Any]:
     for name, (case, competitor) in RATIOS.items():
         if case not in results or competitor not in results:
             continue
-        raw_ratios = [run.compute_efficiency() / competitor_run.compute_efficiency()
+        omitted_role = "frontend" if name.startswith("bypass_node") else ""
+        raw_ratios = [run.compute_efficiency(omitted_role) / competitor_run.compute_efficiency()
                       for run, competitor_run in zip(results[case], results[competitor])]
         ratios["raw_ratios"][name] = describe_range(raw_ratios)
         ratios[name] = statistics.median(0 if run.unmet_conditions else ratio
@@ -66,6 +72,9 @@ def compute_roofline(results: Results, cipher_nanoseconds: float) -> dict[str, f
 
 def make_summary(results: Results, cipher_nanoseconds: float) -> dict[str, Any]:
     return {**compute_ratios(results),
+            "control_plane_cores": {
+                name: describe_range(run.report["control_plane_cores"] for run in results[name])
+                for name in ("bypass", "bypass_15000") if name in results},
             "roofline_ns": compute_roofline(results, cipher_nanoseconds),
             "cases": {name: {"packets_per_cpu_second": describe_range(
                                  run.compute_efficiency() for run in runs),

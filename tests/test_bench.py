@@ -1,17 +1,20 @@
 """The benchmark harness, at a load that every gateway carries."""
 
 import json
+import re
 from pathlib import Path
 
 import pytest
 
 from bench.accounting import CpuUsage, FrameCounts, find_misplaced_work
+from bench.bypass.measurement import Trial, summarize_trials
 from bench.load_search import LoadSearch
 from bench.measurement import Measurement
 from bench.summary import compute_ratios
 from harness.process import REPOSITORY_DIRECTORY, run_command
 
 BENCH_SCRIPT = REPOSITORY_DIRECTORY / "scripts/bench.sh"
+SMALL_BYPASS_FIELDS = "tunnels=20,packets=200000,trials=1"
 
 
 @pytest.mark.acceptance
@@ -30,6 +33,54 @@ def test_every_gateway_delivers_verified_packets(tmp_path: Path) -> None:
         assert run["cores"]["napi"] > 0, name
     assert summary["cases"][memory_case]["packets_per_cpu_second"]["median"] > 0
     assert all(time > 0 for time in summary["roofline_ns"].values())
+
+
+@pytest.mark.acceptance
+def test_every_gateway_on_memif_delivers_verified_packets(tmp_path: Path) -> None:
+    cases = [f"{name},{SMALL_BYPASS_FIELDS}"
+             for name in ("bypass", "bypass_dpdk", "bypass_cpu_crypto")]
+    path = tmp_path / "summary.json"
+    run_command([BENCH_SCRIPT, "--summary", path, *cases], timeout=900)
+
+    summary = json.loads(path.read_text())
+    for name in cases:
+        [run] = summary["cases"][name]["runs"]
+        assert run["packets_per_second"] > 0 and run["loss_ratio"] < 0.001, name
+    [run] = summary["cases"][cases[0]]["runs"]
+    assert run["unmet_conditions"] == [] and run["control_plane_cores"] > 0
+    assert sorted(run["cores"]) == ["frontend", "witnesses", "worker"]
+
+
+@pytest.mark.acceptance
+def test_falsified_output_fails_a_run_on_memif() -> None:
+    result = run_command([BENCH_SCRIPT, f"bypass,{SMALL_BYPASS_FIELDS},tamper=1"], check=False,
+                         timeout=300)
+    assert result.returncode == 1
+    assert re.search("'sequence_reuse_count': 1, 'duplicate_delivery_count': 2, "
+                     "'misdelivery_count': 2}, with a loss of 0.1", result.stderr), result.stderr
+
+
+def make_trial(cpu_seconds: list[float], **fields: object) -> Trial:
+    return {"window_seconds": 2, "starved_seconds": 0.5, "cpu_seconds": cpu_seconds,
+            "arrived_packet_count": 60_000, "sent_packet_count": 100_000, "lost_packet_count": 10,
+            "duplicate_delivery_count": 0, "sequence_reuse_count": 0, "misdelivery_count": 0,
+            "starved_tunnel_count": 0, "p50_delay_us": 1, "p99_delay_us": 2, "gateway_drops": {},
+            **fields}
+
+
+def test_bypass_ratios_count_their_roles_and_spare_the_competitor_its_empty_polls() -> None:
+    run = summarize_trials([make_trial([0.5, 0.25, 0.25, 0.5, 0.25, 0.25])],
+                           ["worker", "witnesses", "witnesses", "frontend", "controller", "store"])
+    ratios = compute_ratios({"bypass": [run],
+                             "bypass_dpdk": [summarize_trials([make_trial([2])], ["ipsec-secgw"])]})
+    assert (ratios["bypass_vs_dpdk"], ratios["bypass_node_vs_dpdk"]) == (1, 1.5)
+    assert run.report["control_plane_cores"] == 0.25
+
+
+@pytest.mark.parametrize("fields", [{"lost_packet_count": 11}, {"starved_tunnel_count": 1},
+                                    {"tunnel_nodes": ["node-m2", "node-m3"]}])
+def test_bypass_run_that_misses_a_condition_does_not_count(fields: dict[str, object]) -> None:
+    assert summarize_trials([make_trial([1], **fields)], ["worker"]).unmet_conditions
 
 
 def test_run_that_misses_a_condition_counts_as_zero() -> None:

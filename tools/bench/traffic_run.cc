@@ -6,6 +6,8 @@
 #include <thread>
 
 #include "bench/address_plan.h"
+#include "bench/bypass/network_transport.h"
+#include "bench/bypass/trace_player.h"
 #include "load/process_metrics.h"
 #include "load/report.h"
 #include "load/tunnel_lifecycle.h"
@@ -25,6 +27,13 @@ constexpr Duration warm_up_time = 300ms;
 constexpr Duration drain_timeout = 100ms;
 
 void print_line(const nlohmann::json& value) { std::cout << value << '\n' << std::flush; }
+
+// Prints message, and returns when the harness has answered.
+Expected<void> wait_for_gateway(const nlohmann::json& message) {
+  print_line(message);
+  if (std::string line; std::getline(std::cin, line)) return {};
+  return make_error(ErrorCode::unavailable, "standard input ended before the gateway was ready");
+}
 
 proto::ChildSaParameters make_static_child(TunnelId id) {
   proto::ChildSaParameters child;
@@ -56,11 +65,15 @@ class TrafficRun {
   }
 
   Expected<void> run_phases() {
-    ASSIGN_OR_RETURN(
-        generator_,
-        load::Generator::start(scenario_, plan_, options_.gateway, options_.seed,
-                               /*cores=*/{}, [this] { return create_frame_transport(wiring_); }));
-    RETURN_IF_ERROR(assign_addresses(plan_, *generator_, !wiring_.uses_vxlan));
+    if (options_.bypass) {
+      ASSIGN_OR_RETURN(network_, EmulatedNetwork::start(options_.bypass->network));
+      RETURN_IF_ERROR(wait_for_gateway("listening"));
+    }
+    ASSIGN_OR_RETURN(generator_,
+                     load::Generator::start(scenario_, plan_, options_.gateway, options_.seed,
+                                            /*cores=*/{}, [this] { return create_transport(); }));
+    // On memif links, all gateways get the same inner packets.
+    RETURN_IF_ERROR(assign_addresses(plan_, *generator_, network_ || !wiring_.uses_vxlan));
     if (options_.gateway_kind == GatewayKind::ipsecgw) return run_on_cluster();
 
     for (std::size_t index = 0; index < plan_.networks.size(); ++index) {
@@ -69,18 +82,37 @@ class TrafficRun {
       generator_->add_network(index, network.gateway_mac);
     }
     RETURN_IF_ERROR(options_.gateway_kind == GatewayKind::ike ? negotiate_keys() : install_keys());
+    if (network_) return serve_trace_trials(/*api=*/nullptr);
     return serve_trials([] { return Expected<load::DropCounts>(); });
   }
 
  private:
+  Expected<std::unique_ptr<load::HostTransport>> create_transport() {
+    if (!network_) return create_frame_transport(wiring_);
+    return create_network_transport(*network_, {wiring_.gateway_mac, wiring_.router_mac});
+  }
+
   Expected<void> run_on_cluster() {
+    if (network_) {
+      load::GatewayApi api(options_.bypass->api, plan_, "bench-");
+      ASSIGN_OR_RETURN(std::vector<LocalProcess> nodes, api.list_active_nodes());
+      RETURN_IF_ERROR(open_tunnels(api, load::TestedCluster(std::move(nodes))));
+      return serve_trace_trials(&api);
+    }
     ASSIGN_OR_RETURN(const LocalCluster cluster, LocalCluster::open(options_.state_directory));
     ASSIGN_OR_RETURN(const ApiClientConfig api_config, cluster.get_api_config());
     load::GatewayApi api(api_config, plan_, "bench-");
+    RETURN_IF_ERROR(open_tunnels(api, load::TestedCluster(cluster)));
+    return serve_trials([&]() -> Expected<load::DropCounts> {
+      RETURN_IF_ERROR(route_tunnels_to_nodes(api));
+      return cluster.list_processes().map(load::fetch_drop_counts);
+    });
+  }
+
+  Expected<void> open_tunnels(load::GatewayApi& api, const load::TestedCluster& cluster) {
     api.allow_default_ciphers();  // The tag `baseline` has no fields for them.
     load::Synchronized<load::RunRecord> setup_record;
-    const load::RunContext context{
-        scenario_, plan_, ids_, load::TestedCluster(cluster), api, *generator_, setup_record};
+    const load::RunContext context{scenario_, plan_, ids_, cluster, api, *generator_, setup_record};
     load::TunnelLifecycle lifecycle(context);
     RETURN_IF_ERROR(lifecycle.create_tenants_and_networks());
     ASSIGN_OR_RETURN(const load::TunnelIds admitted_ids, lifecycle.open_tunnels(ids_));
@@ -88,11 +120,7 @@ class TrafficRun {
       return make_error(ErrorCode::resource_exhausted, "the cluster admitted {} of {} tunnels",
                         admitted_ids.size(), ids_.size());
     }
-    RETURN_IF_ERROR(lifecycle.move_to_initial_nodes(ids_));
-    return serve_trials([&]() -> Expected<load::DropCounts> {
-      RETURN_IF_ERROR(route_tunnels_to_nodes(api));
-      return cluster.list_processes().map(load::fetch_drop_counts);
-    });
+    return lifecycle.move_to_initial_nodes(ids_);
   }
 
   Expected<void> route_tunnels_to_nodes(load::GatewayApi& api) {
@@ -115,9 +143,7 @@ class TrafficRun {
                          {"network_prefix", config.network.prefix.to_string()}});
       tunnels.back().update(get_secrets(id));
     }
-    print_line(tunnels);
-    if (std::string line; std::getline(std::cin, line)) return {};
-    return make_error(ErrorCode::unavailable, "standard input ended before the gateway was ready");
+    return wait_for_gateway(tunnels);
   }
 
   Expected<void> install_keys() {
@@ -185,6 +211,53 @@ class TrafficRun {
     return {};
   }
 
+  // api is null unless the gateway is ipsecgw.
+  Expected<void> serve_trace_trials(load::GatewayApi* api) {
+    const auto have_probes_arrived = [&] {
+      return generator_->filter_tunnels(ids_, &SimulatedTunnel::is_probing).empty();
+    };
+    if (!load::wait_until({}, Clock::now() + handshake_timeout, have_probes_arrived).value()) {
+      return make_error(ErrorCode::unavailable, "the probes of some tunnels did not arrive");
+    }
+    TracePlayer player(
+        *network_, *generator_, ids_,
+        {options_.gateway, {wiring_.gateway_mac, wiring_.router_mac}, wiring_.uses_vxlan},
+        options_.bypass->packet_count);
+    print_line("connected");
+    std::uint64_t seed = options_.seed;
+    for (std::string line; std::getline(std::cin, line);) {
+      const auto request = nlohmann::json::parse(line);
+      Duration rekey_time = api != nullptr ? get_rekey_interval() / 2 : Duration::max();
+      const auto rekey_when_due = [&](Duration elapsed_time) {
+        if (elapsed_time < rekey_time) return;
+        rekey_time += get_rekey_interval();
+        rekey_idle_tunnel();
+      };
+      ASSIGN_OR_RETURN(nlohmann::json result,
+                       player.run_trial({.seed = seed++,
+                                         .pids = request.at("pids"),
+                                         .tampers_with_capture = request.at("tampers_with_capture"),
+                                         .report_phase = print_line,
+                                         .handle_tick = rekey_when_due}));
+      if (api != nullptr) {
+        ASSIGN_OR_RETURN(const std::vector<std::string> nodes, api->list_tunnel_nodes());
+        result["tunnel_nodes"] = std::set(nodes.begin(), nodes.end());
+      }
+      print_line(result);
+    }
+    return {};
+  }
+
+  // A prepared trace cannot follow the rekey of a tunnel that has traffic.
+  void rekey_idle_tunnel() {
+    for (std::size_t attempt = 0; attempt < ids_.size(); ++attempt) {
+      const TunnelId id = ids_[rekey_count_++ % ids_.size()];
+      if (plan_.tunnels[id].get_packet_rate() > 0) continue;
+      generator_->apply_command({&id, 1}, &SimulatedTunnel::rekey_child_sa);
+      return;
+    }
+  }
+
   // Returns the number of packets that arrived in the measurement window.
   std::uint64_t run_trial(double load_factor, Duration duration) {
     const TimePoint start_time = Clock::now();
@@ -213,10 +286,13 @@ class TrafficRun {
     return generator_->collect_results().findings.delivered.packet_count;
   }
 
-  // All SAs are new, so this stands in for the rekeys of a population whose ages are uniform.
+  // All SAs are new, so the trials rekey as often as a population whose ages are uniform.
+  [[nodiscard]] Duration get_rekey_interval() const {
+    return plan_.tunnels.front().config.profile.lifetimes.child / std::ssize(ids_);
+  }
+
   void rekey_tunnels(const checker::TimeRange& window) {
-    const Duration interval =
-        plan_.tunnels.front().config.profile.lifetimes.child / std::ssize(ids_);
+    const Duration interval = get_rekey_interval();
     for (TimePoint time = window.begin + interval / 2; time < window.end; time += interval) {
       std::this_thread::sleep_until(time);
       generator_->apply_command({&ids_[rekey_count_++ % ids_.size()], 1},
@@ -237,6 +313,7 @@ class TrafficRun {
   load::TunnelIds ids_;
   std::vector<std::atomic<int>> tunnel_interfaces_;
   std::size_t rekey_count_ = 0;
+  std::unique_ptr<EmulatedNetwork> network_;  // Null unless the links are memif.
   std::unique_ptr<load::Generator> generator_;
 };
 

@@ -83,6 +83,8 @@ class SimulatedTunnel {
   [[nodiscard]] bool is_acknowledged() const { return is_acknowledged_; }
   [[nodiscard]] bool is_connecting() const { return ike_.is_connecting(); }
   [[nodiscard]] bool is_probing() const { return next_probe_time_ != TimePoint::max(); }
+  // Returns null if no child can send.
+  [[nodiscard]] const EspEndpoint::ChildSa* get_sending_child() { return esp_.get_sending_child(); }
   [[nodiscard]] checker::TunnelChecker& get_checker() { return checker_; }
   [[nodiscard]] const checker::TunnelChecker& get_checker() const { return checker_; }
 

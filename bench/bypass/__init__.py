@@ -1,0 +1,1 @@
+"""The cases on zero-copy memif links. docs/results.md has the method."""
