@@ -118,3 +118,16 @@ function(ipsecgw_embed_bpf_object target source)
             -DSIZE_SYMBOL=${name}_object_size -c ${assembly} -o ${name}_object.o)
   target_sources(${target} PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/${name}_object.o)
 endfunction()
+
+# ipsecgw_embed_files(TARGET PATTERN)
+#
+# Lets TARGET include embedded_files.inc, which has the name and the content of each matching file.
+function(ipsecgw_embed_files target pattern)
+  file(GLOB paths CONFIGURE_DEPENDS ${pattern})
+  set(script ${PROJECT_SOURCE_DIR}/cmake/embed_files.cmake)
+  add_custom_command(
+    OUTPUT embedded_files.inc DEPENDS ${paths} ${script} VERBATIM
+    COMMAND ${CMAKE_COMMAND} "-DINPUT_PATHS=${paths}" -DOUTPUT_PATH=embedded_files.inc -P ${script})
+  target_sources(${target} PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/embedded_files.inc)
+  target_include_directories(${target} SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+endfunction()

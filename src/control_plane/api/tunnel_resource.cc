@@ -11,6 +11,7 @@
 #include "control_plane/api/fields/tunnel_status_fields.h"
 #include "control_plane/api/tunnel_diagnosis.h"
 #include "control_plane/api/tunnel_events.h"
+#include "control_plane/device_config/device_template.h"
 #include "control_plane/device_config/libreswan_config.h"
 #include "control_plane/device_config/swanctl_config.h"
 #include "control_plane/ike/encoding/identity.h"
@@ -126,11 +127,16 @@ Expected<void> get_events(ApiCall& call) {
   return call.send_json(list_tunnel_events(call.backend.context, tunnel->index()));
 }
 
-enum class OfficeDevice { strongswan, libreswan };
+std::vector<std::string_view> list_office_devices() {
+  std::vector<std::string_view> devices = list_template_devices();
+  devices.insert(devices.begin(), {"strongswan", "libreswan"});
+  return devices;
+}
 
 Expected<void> get_device_config(ApiCall& call) {
-  const auto device =
-      call.query.read_required("device", EnumParser<OfficeDevice>{{"strongswan", "libreswan"}});
+  static const std::vector<std::string_view> devices = list_office_devices();
+  const std::string_view device =
+      devices[call.query.read_required("device", EnumParser<std::size_t>{devices})];
   RETURN_IF_ERROR(call.finish_reading());
   const ControllerContext& context = call.backend.context;
   ASSIGN_OR_RETURN(const Tunnel* tunnel, call.find_record<Tunnel>());
@@ -146,13 +152,19 @@ Expected<void> get_device_config(ApiCall& call) {
   const ike::TunnelSelectors selectors =
       ike::make_tunnel_selectors(*tunnel, ike::list_selector_prefixes(network),
                                  context.state.get_transit_prefixes().get_prefixes(network));
-  if (device == OfficeDevice::libreswan) {
+  if (device == "libreswan") {
     ASSIGN_OR_RETURN(const std::string content,
                      render_libreswan_config(tenant, *tunnel, selectors, *group, psk));
     return call.send_json(
         {{"device", "libreswan"},
          {"file_name", fmt::format("{}-{}.conf", tunnel->tenant(), tunnel->name())},
          {"content", content}});
+  }
+  if (device != "strongswan") {
+    ASSIGN_OR_RETURN(const DeviceFile file,
+                     render_device_template(device, {tenant, *tunnel, selectors, *group, psk}));
+    return call.send_json(
+        {{"device", device}, {"file_name", file.file_name}, {"content", file.content}});
   }
   ASSIGN_OR_RETURN(const std::string content,
                    render_swanctl_config(tenant, *tunnel, selectors, *group, psk));
@@ -161,16 +173,18 @@ Expected<void> get_device_config(ApiCall& call) {
 }
 
 ResourceAction make_device_config_action() {
-  return {.name = "device-config",
-          .method = "GET",
-          .summary = "Print the configuration of the tenant's device, with the pre-shared key",
-          .access = OperationAccess::tenant_secret,
-          .handler = get_device_config,
-          .parameters = {{"device", FieldType::text, "strongswan or libreswan", required, "TYPE"}},
-          .result = {{"device", FieldType::text, "The type of device"},
-                     {"file_name", FieldType::text, "The usual name of the file"},
-                     {"content", FieldType::text, "The configuration"}},
-          .example = "acme/office --device strongswan > swanctl.conf"};
+  return {
+      .name = "device-config",
+      .method = "GET",
+      .summary = "Print the configuration of the tenant's device, with the pre-shared key",
+      .access = OperationAccess::tenant_secret,
+      .handler = get_device_config,
+      .parameters = {{"device", FieldType::text,
+                      fmt::format("{}", fmt::join(list_office_devices(), ", ")), required, "TYPE"}},
+      .result = {{"device", FieldType::text, "The type of device"},
+                 {"file_name", FieldType::text, "The usual name of the file"},
+                 {"content", FieldType::text, "The configuration"}},
+      .example = "acme/office --device strongswan > swanctl.conf"};
 }
 
 }  // namespace

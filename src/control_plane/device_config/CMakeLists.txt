@@ -1,1 +1,2 @@
 ipsecgw_add_module(device_config DEPENDS ipsecgw_ike ipsecgw_scheduler)
+ipsecgw_embed_files(ipsecgw_device_config templates/*)
