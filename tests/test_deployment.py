@@ -112,6 +112,8 @@ def test_added_node_gets_only_its_own_credentials_and_changes_no_others(
     ({"name": "../f"}, "machines[5].name: "),
     ({"address": "127.0.1.1"}, "machines[5].address: another machine has it"),
     ({"failure_domain": "rack 1"}, "machines[5].failure_domain: expected 1 to 253 letters"),
+    ({"rack": "rack-1"}, "machines[5].rack: requires zone"),
+    ({"failure_domain": "rack-1", "zone": "a"}, "machines[5].failure_domain: conflicts with zone"),
     ({"roles": ["node", "Node"]}, "machines[5].roles: has a role twice"),
     ({"roles": "frontend"}, "machines[5].frontend_group: frontend_groups has no 'default'"),
 ])

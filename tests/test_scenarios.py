@@ -28,7 +28,6 @@ EXPECTED_FAILURES = {
     "controller_outage_witnesses": "replacing a witness needs a controller and the store",
     "slow_store": "a failover waits for the store",
     "store_outage": "rekeys and failovers need the store",
-    "zone_loss": "a cluster has no zones",
 }
 GROUP = "groups: [{name: a, count: 8, committed_rate: 2M, traffic: {packet_rate: 400}}]\n"
 

@@ -75,6 +75,7 @@ NodeProcess& Cluster::add_node(std::string name, std::string failure_domain) {
     }
     config.descriptor.set_name(process.get_name());
     config.descriptor.set_failure_domain(process.get_failure_domain());
+    if (options.has_zones) config.descriptor.set_rack(process.get_name());
     config.descriptor.mutable_capacity()->set_bits_per_second(options.node_bits_per_second);
     config.descriptor.mutable_capacity()->set_packets_per_second(options.node_packets_per_second);
     return std::make_unique<MemoryNode>(process, network.get_control_network(),

@@ -36,6 +36,7 @@ ClusterOptions sample_cluster_options(std::uint64_t seed, bool is_redundant) {
   options.store_latency = sampler.sample_log_uniform(200us, 10ms);
   options.jitter = sampler.sample_value<Duration>({0s, 50us, 2ms});
   options.direct_path_ratio = sampler.sample_value({0.0, 0.5, 1.0});
+  options.has_zones = sampler.sample_bool(0.25);
   return options;
 }
 
@@ -74,20 +75,22 @@ RunResult run_with_outside_link_fault(std::uint64_t seed, bool is_verbose) {
   return simulation.finish_run();
 }
 
+void fail_store_leader(Cluster& cluster) {
+  cluster.trace.print_event("fault: the store loses its leader");
+  cluster.loop.post_delayed_task(
+      store_election_time,
+      cluster.store.add_fault({.clients = collect_addresses(list_processes(cluster.controllers)),
+                               .unknown_ratio = 1,
+                               .is_watch_stalled = true}));
+}
+
 void inject_isolated_fault(Simulation& simulation) {
   Cluster& cluster = simulation.cluster;
   Sampler& sampler = cluster.sampler;
   Processes targets{sampler.sample_element(cluster.get_processes())};
   if (sampler.sample_bool()) {
     targets = list_domain_processes(cluster, targets.front()->get_failure_domain());
-    if (sampler.sample_bool()) {
-      cluster.trace.print_event("fault: the store loses its leader");
-      cluster.loop.post_delayed_task(
-          store_election_time, cluster.store.add_fault({.clients = collect_addresses(
-                                                            list_processes(cluster.controllers)),
-                                                        .unknown_ratio = 1,
-                                                        .is_watch_stalled = true}));
-    }
+    if (sampler.sample_bool()) fail_store_leader(cluster);
   }
   cluster.trace.count_event("faults: isolated, under P3");
   const Task end_fault =
@@ -116,6 +119,41 @@ RunResult run_with_site_fault(std::uint64_t seed, bool is_verbose) {
   simulation.wait_for_convergence();
   simulation.run_for(sampler.sample_duration(1s));
   inject_site_fault(simulation);
+  return simulation.finish_run();
+}
+
+// A zone fails with the store's leader, and later a node of another zone.
+RunResult run_with_zone_loss(std::uint64_t seed, bool is_verbose) {
+  ClusterOptions options = sample_cluster_options(seed, /*is_redundant=*/true);
+  options.is_verbose = is_verbose;
+  options.has_zones = true;
+  options.domain_count = options.frontend_count = 3;
+  options.node_count = Sampler(options.seed).sample_integer(6, 9);
+  Simulation simulation(options);
+  Cluster& cluster = simulation.cluster;
+  Sampler& sampler = cluster.sampler;
+  for (std::size_t count = 0; count < options.node_count; ++count) {
+    simulation.fleet.create_tunnel({.packets_per_second = {20, 20}});
+  }
+  simulation.wait_for_convergence();
+  simulation.run_for(1s + sampler.sample_duration(1s));
+  const AvailabilityMonitor monitor(cluster, simulation.fleet);
+  const auto start_fault = [&](const Processes& targets) {
+    cluster.trace.count_event("faults: a zone, or a node after it");
+    Task end_fault = sampler.sample_value({crash_processes, pause_processes, isolate_processes})(
+        cluster, targets);
+    simulation.run_for(checker::outage_limit + sampler.sample_duration(1s));
+    return end_fault;
+  };
+  const std::string zone = sampler.sample_element(cluster.nodes).get_failure_domain();
+  fail_store_leader(cluster);
+  const Task end_zone_fault = start_fault(list_domain_processes(cluster, zone));
+  Processes survivors = list_processes(cluster.nodes);
+  std::erase_if(survivors, [&](const Process* node) { return node->get_failure_domain() == zone; });
+  const Task end_node_fault = start_fault({sampler.sample_element(survivors)});
+  end_zone_fault();
+  simulation.run_for(sampler.sample_duration(2s));
+  end_node_fault();
   return simulation.finish_run();
 }
 
@@ -149,6 +187,7 @@ RunResult run_seed(std::uint64_t seed, bool is_verbose) {
     options.is_verbose = is_verbose;
     return run_with_witness_losses(options);
   }
+  if (seed % 32 == 11) return run_with_zone_loss(seed, is_verbose);
   if (seed % 16 == 2) return run_with_site_fault(seed, is_verbose);
   if (seed % 16 == 10) return run_with_outside_link_fault(seed, is_verbose);
   if (seed % 16 == 7) return run_with_prefix_changes(seed, is_verbose);

@@ -6,6 +6,7 @@
 
 #include "control_plane/ike/encoding/datagram.h"
 #include "control_plane/scheduler/testing/admin_requests.h"
+#include "shared/common/proto_conversion.h"
 #include "simulator/availability_monitor.h"
 #include "simulator/convergence.h"
 #include "simulator/enumeration.h"
@@ -108,6 +109,29 @@ TEST_F(DomainLossTest, PoolOfTwoNodesKeepsItsChildSas) {
 
 TEST_F(DomainLossTest, PoolOfThreeNodesKeepsItsChildSasDuringADrain) {
   EXPECT_EQ(crash_first_domain({.node_count = 3}, /*drains_last_node=*/true), "");
+}
+
+TEST(ZoneTest, TunnelKeepsItsChildSaIfItsNodeDiesWithAnyOneWitness) {
+  for (int witness_index = 0; witness_index < 3; ++witness_index) {
+    Simulation simulation({.node_count = 6, .domain_count = 3, .has_zones = true});
+    Cluster& cluster = simulation.cluster;
+    simulation.fleet.create_tunnel({});
+    simulation.wait_for_convergence();
+    simulation.run_for(1s);
+    const ClusterState& state = cluster.store.get_state();
+    const proto::WorkerId worker = state.placements.get_entries().begin()->second.record.worker();
+    const auto witnesses =
+        state.nodes.find_record(to_owner_id(worker.owner()))->witness_set().witnesses();
+    ASSERT_EQ(witnesses.size(), 3);
+    const AvailabilityMonitor monitor(cluster, simulation.fleet);
+
+    std::ignore = crash_processes(
+        cluster,
+        {cluster.find_node(worker), &cluster.get_process(witnesses.Get(witness_index).name())});
+    simulation.run_for(4s);
+
+    EXPECT_EQ(cluster.trace.get_result().violation, "") << "witness_index=" << witness_index;
+  }
 }
 
 class SimulationTest : public testing::Test, public Simulation {

@@ -59,7 +59,7 @@ ApiOperation make_frontend_operation() {
       {{"name", text, "The name of the process"},
        {"group", text, "Null if it has failed", nullable},
        {"state", text, "active, withdrawn, unresponsive or failed"},
-       {"failure_domain", text, "Its machine or rack"},
+       {"failure_domain", text, "Its zone, rack or machine"},
        make_object_spec("capacity", "What it can commit", none, rate),
        make_object_spec("committed",
                         "Its even part of the group's commitments after any one failure", none,

@@ -52,7 +52,7 @@ FieldSpec make_pool_spec() {
       "nodes", "By name. A failed one stays until it returns or is forgotten", list,
       {{"name", text, "The name of the process"},
        {"state", text, "As in a Node"},
-       {"failure_domain", text, "Its machine or rack"},
+       {"failure_domain", text, "Its zone, rack or machine"},
        {"tunnel_count", integer, "Tunnels that it holds"},
        {"committed_utilization", number,
         "Its tunnels' commitments and an even part of the shared ones, as a fraction of its "

@@ -1,6 +1,7 @@
 #include "control_plane/placement/node_pool.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "control_plane/ike/algorithm_policy.h"
 #include "shared/common/proto_conversion.h"
@@ -8,10 +9,12 @@
 namespace ipsecgw {
 
 void NodePool::add_node(const OwnerId& owner, const proto::NodeDescriptor& descriptor) {
-  const WorkerReservation worker(CapacityModel::from_node(descriptor), options_.overcommit_ratio);
+  WorkerReservation worker(CapacityModel::from_node(descriptor), options_.overcommit_ratio);
+  worker.set_admissible_share(admissible_share_);
   PoolNode node{.owner = owner,
                 .name = descriptor.name(),
                 .domain = intern_domain(descriptor.failure_domain()),
+                .is_in_zone = !descriptor.rack().empty(),
                 .workers = std::vector(descriptor.workers_size(), worker),
                 .total = worker};
   // Owner IDs are random, so in their order a run of neighbors is a random sample of the pool.
@@ -25,6 +28,7 @@ void NodePool::update_capacity(const OwnerId& owner, const proto::NodeDescriptor
     update_worker({owner, static_cast<WorkerIndex>(index)},
                   [&](auto& worker) { worker.set_capacity(capacity); });
   }
+  update_admissible_share();
 }
 
 FailureDomainIndex NodePool::intern_domain(const std::string& name) {
@@ -80,7 +84,10 @@ std::vector<std::string> NodePool::list_withheld_names() const {
 void NodePool::add_reservation(const TunnelReservation& tunnel) {
   const Rate& rate = tunnel.rate;
   update_worker(tunnel.worker, [&](auto& worker) { worker.add_assigned(rate); });
-  update_worker(tunnel.fallback, [&](auto& worker) { worker.add_standby(tunnel.domain, rate); });
+  update_worker(tunnel.fallback, [&](auto& worker) {
+    worker.add_standby(tunnel.domain, rate);
+    worker.add_node_standby(tunnel.worker.owner, rate);
+  });
   for (const WorkerId& source : tunnel.sources) {
     update_worker(source, [&](auto& worker) { worker.add_departing(rate); });
   }
@@ -94,7 +101,10 @@ void NodePool::add_reservation(const TunnelReservation& tunnel) {
 void NodePool::remove_reservation(const TunnelReservation& tunnel) {
   const Rate& rate = tunnel.rate;
   update_worker(tunnel.worker, [&](auto& worker) { worker.remove_assigned(rate); });
-  update_worker(tunnel.fallback, [&](auto& worker) { worker.remove_standby(tunnel.domain, rate); });
+  update_worker(tunnel.fallback, [&](auto& worker) {
+    worker.remove_standby(tunnel.domain, rate);
+    worker.remove_node_standby(tunnel.worker.owner, rate);
+  });
   for (const WorkerId& source : tunnel.sources) {
     update_worker(source, [&](auto& worker) { worker.remove_departing(rate); });
   }
@@ -228,6 +238,39 @@ void NodePool::refresh_nodes() {
     node_indexes_.emplace(node.owner, node_indexes_.size());
     node.is_draining = is_draining(node.name);
     if (!node.is_draining) ++node_counts_[node.domain];
+  }
+  update_admissible_share();
+}
+
+// At worst, the two largest zones are the lost one and that of the further node. The free share of
+// the other zones must hold what the largest node carries.
+double NodePool::compute_admissible_share() const {
+  constexpr std::size_t unavailable_zone_count = 2;
+  if (node_counts_.size() <= unavailable_zone_count ||
+      std::ranges::none_of(nodes_, &PoolNode::is_in_zone)) {
+    return 1;
+  }
+  std::vector<Load> zone_capacities(domains_.size());
+  Load max_node_capacity = 0;
+  for (const PoolNode& node : nodes_) {
+    if (node.is_draining) continue;
+    const Load capacity = node.total.get_load_capacity() * static_cast<double>(node.workers.size());
+    zone_capacities[node.domain] += capacity;
+    max_node_capacity = std::max(max_node_capacity, capacity);
+  }
+  std::ranges::sort(zone_capacities);
+  const Load remaining_capacity =
+      std::accumulate(zone_capacities.begin(), zone_capacities.end() - unavailable_zone_count, 0.0);
+  return remaining_capacity / (remaining_capacity + max_node_capacity);
+}
+
+void NodePool::update_admissible_share() {
+  const double share = compute_admissible_share();
+  if (std::exchange(admissible_share_, share) == share) return;
+  for (const PoolNode& node : nodes_) {
+    for (WorkerId id{node.owner, 0}; id.index < node.workers.size(); ++id.index) {
+      update_worker(id, [share](auto& worker) { worker.set_admissible_share(share); });
+    }
   }
 }
 

@@ -44,6 +44,7 @@ struct PoolNode {
   OwnerId owner;
   std::string name;
   FailureDomainIndex domain = 0;
+  bool is_in_zone = false;  // Its failure domain has racks.
   bool is_draining = false;
   std::string frontend_group;  // The one whose tunnels it prefers, or empty.
   std::vector<WorkerReservation> workers;
@@ -130,6 +131,11 @@ class NodePool {
   [[nodiscard]] std::size_t get_node_count(FailureDomainIndex domain) const;
   [[nodiscard]] bool has_other_domain(FailureDomainIndex domain) const;
 
+  // The share of each worker that commitments may fill after the loss of a failure domain. In three
+  // zones or more, the rest takes the tunnels of a further node from another zone. Otherwise it
+  // is 1.
+  [[nodiscard]] double get_admissible_share() const { return admissible_share_; }
+
   using CountsByDomain = absl::flat_hash_map<FailureDomainIndex, std::size_t>;
   // Returns null if the tenant has no tunnel.
   [[nodiscard]] const CountsByDomain* find_tunnel_counts(const std::string& tenant) const;
@@ -144,6 +150,8 @@ class NodePool {
   template <typename Update>
   void update_worker(const WorkerId& worker_id, Update update);
   void refresh_nodes();
+  [[nodiscard]] double compute_admissible_share() const;
+  void update_admissible_share();
   void count_shared_commitment(const SharedCommitment& commitment, bool is_added);
 
   PoolOptions options_;
@@ -155,6 +163,7 @@ class NodePool {
   std::map<std::string, FailureDomainIndex> domain_indexes_;
   std::vector<Domain> domains_ = std::vector<Domain>(1);
   CountsByDomain node_counts_;
+  double admissible_share_ = 1;
   absl::flat_hash_map<std::string, CountsByDomain> tunnel_counts_;
   std::map<std::string, SharedCommitment> shared_commitments_;  // By tenant. None is empty.
   WallTime wall_time_;

@@ -37,6 +37,7 @@ struct Search {
   absl::FunctionRef<NodeCost(const PoolNode&)> get_cost;
   absl::FunctionRef<double(const WorkerReservation&)> get_utilization;
   absl::FunctionRef<bool(const WorkerReservation&, const Rate&)> has_capacity;
+  bool explains_refusal = true;
 };
 
 std::optional<WorkerId> find_best_worker(const PoolNode& node, std::uint32_t start_index,
@@ -90,8 +91,9 @@ Expected<WorkerId> run_search(const std::vector<PoolNode>& nodes, std::mt19937_6
       best_cost = cost;
     }
   }
-  if (!best_worker) return explain_refusal(nodes, search);
-  return *best_worker;
+  if (best_worker) return *best_worker;
+  if (search.explains_refusal) return explain_refusal(nodes, search);
+  return make_error(ErrorCode::resource_exhausted, "no worker has the capacity");
 }
 
 // Rounded up, so that a tenant's second tunnel avoids the domain of its first, whatever its size.
@@ -151,28 +153,33 @@ Expected<WorkerId> PlacementPolicy::select_worker(const TunnelReservation& tunne
        has_capacity});
 }
 
-Expected<WorkerId> PlacementPolicy::select_fallback(const TunnelReservation& tunnel,
-                                                    CapacityCheck check) {
+Expected<WorkerId> PlacementPolicy::search_fallback(const TunnelReservation& tunnel,
+                                                    CapacityCheck check, bool explains_refusal) {
+  const bool covers_only_node = check == CapacityCheck::enforce_without_reserve;
   const auto is_candidate = [&](const PoolNode& node) {
     return !node.is_draining && node.domain != tunnel.domain;
   };
   const auto get_utilization = [&](const WorkerReservation& worker) {
-    return worker.get_standby(tunnel.domain).get_utilization(worker.get_capacity());
+    const Rate rate = covers_only_node
+                          ? worker.get_assigned() + worker.get_node_standby(tunnel.worker.owner)
+                          : worker.get_standby(tunnel.domain);
+    return rate.get_utilization(worker.get_capacity());
   };
   const auto get_cost = [&](const PoolNode& node) {
     const double utilization =
         get_utilization(node.total) / static_cast<double>(node.workers.size());
-    return NodeCost{.is_full = utilization > max_preferred_standby_utilization,
+    return NodeCost{.is_full = !covers_only_node && utilization > max_preferred_standby_utilization,
                     .utilization = utilization};
   };
   const auto has_capacity = [&](const WorkerReservation& worker, const Rate& rate) {
+    if (covers_only_node) return worker.has_node_standby_capacity(tunnel.worker.owner, rate);
     return check == CapacityCheck::skip || worker.has_standby_capacity(tunnel.domain, rate);
   };
   return run_search(
       pool_.get_nodes(), engine_,
       {"the capacity that any one worker in another failure domain has for a fallback", tunnel.rate,
        static_cast<std::uint32_t>(tunnel.worker.owner.low), fallback_node_count, is_candidate,
-       get_cost, get_utilization, has_capacity});
+       get_cost, get_utilization, has_capacity, explains_refusal});
 }
 
 }  // namespace ipsecgw

@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
 #include <random>
 
 #include "control_plane/placement/node_pool.h"
@@ -13,7 +14,8 @@ namespace ipsecgw {
 enum class CapacityCheck {
   enforce,
   enforce_with_load,  // For optional moves: the worker's load must also stay within the fill limit.
-  enforce_without_reserve,  // Only for select_worker(): the tunnel may use the failure reserve.
+  // A tunnel may use the failure reserve. A fallback need cover only the loss of the tunnel's node.
+  enforce_without_reserve,
   skip,
 };
 
@@ -38,9 +40,20 @@ class PlacementPolicy {
   // the worker, that would inherit least from that domain. All tunnels of one node have the same
   // small sample, which grows as the nodes in it come to inherit much.
   [[nodiscard]] Expected<WorkerId> select_fallback(const TunnelReservation& tunnel,
-                                                   CapacityCheck check);
+                                                   CapacityCheck check) {
+    return search_fallback(tunnel, check, /*explains_refusal=*/true);
+  }
+  // The same without an explanation, which costs dozens of searches.
+  [[nodiscard]] std::optional<WorkerId> find_fallback(const TunnelReservation& tunnel,
+                                                      CapacityCheck check) {
+    const Expected<WorkerId> fallback = search_fallback(tunnel, check, /*explains_refusal=*/false);
+    return fallback ? std::optional(*fallback) : std::nullopt;
+  }
 
  private:
+  [[nodiscard]] Expected<WorkerId> search_fallback(const TunnelReservation& tunnel,
+                                                   CapacityCheck check, bool explains_refusal);
+
   const NodePool& pool_;
   std::mt19937_64 engine_;
 };

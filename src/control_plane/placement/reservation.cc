@@ -112,7 +112,7 @@ Rate WorkerReservation::get_standby(FailureDomainIndex domain) const {
 // On a calibrated worker, the costs of the dimensions add up. failure_reserve_ can then exceed the
 // capacity although each domain's standby fits.
 Rate WorkerReservation::add_failure_reserve(const Rate& rate) const {
-  if (const Rate bound = rate + failure_reserve_; bound.fits_within(capacity_, overcommit_ratio_))
+  if (const Rate bound = rate + failure_reserve_; bound.fits_within(capacity_, max_utilization_))
     return bound;
   Rate total = rate;
   for (const auto& [domain, standby] : standby_) {
@@ -124,14 +124,14 @@ Rate WorkerReservation::add_failure_reserve(const Rate& rate) const {
 
 bool WorkerReservation::has_capacity(const Rate& rate) const {
   return add_failure_reserve(assigned_ + departing_ + rate)
-             .fits_within(capacity_, overcommit_ratio_) &&
+             .fits_within(capacity_, max_utilization_) &&
          rate.fits_within(capacity_, 1);
 }
 
 Rate WorkerReservation::get_deficit() const {
   const Rate total = add_failure_reserve(assigned_);
-  if (total.fits_within(capacity_, overcommit_ratio_)) return {};
-  const double excess_share = 1 - overcommit_ratio_ / total.get_utilization(capacity_);
+  if (total.fits_within(capacity_, max_utilization_)) return {};
+  const double excess_share = 1 - max_utilization_ / total.get_utilization(capacity_);
   const auto get_excess = [&](std::uint64_t amount) {
     return std::max<std::uint64_t>(std::llround(static_cast<double>(amount) * excess_share), 1);
   };
@@ -139,8 +139,9 @@ Rate WorkerReservation::get_deficit() const {
 }
 
 // No number of further machines helps a tunnel that exceeds one worker.
-bool WorkerReservation::has_capacity_beside(const Rate& standby, const Rate& rate) const {
-  return (assigned_ + departing_ + standby + rate).fits_within(capacity_, overcommit_ratio_) &&
+bool WorkerReservation::has_capacity_beside(const Rate& standby, const Rate& rate,
+                                            double max_utilization) const {
+  return (assigned_ + departing_ + standby + rate).fits_within(capacity_, max_utilization) &&
          rate.fits_within(capacity_, 1);
 }
 

@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "shared/capacity/two_way_rate.h"
+#include "shared/common/identifiers.h"
 
 namespace ipsecgw {
 
@@ -43,12 +44,14 @@ using Load = double;
 using FailureDomainIndex = std::uint32_t;
 
 // Admission keeps: assigned + departing + (largest standby of any one domain) <= capacity,
-// which overcommit_ratio multiplies.
+// which overcommit_ratio and the pool's admissible share multiply.
 class WorkerReservation {
  public:
   WorkerReservation(CapacityModel capacity, double overcommit_ratio);
 
   void set_capacity(CapacityModel capacity);
+  // See NodePool::get_admissible_share().
+  void set_admissible_share(double share) { max_utilization_ = share * overcommit_ratio_; }
 
   // Tunnels that are assigned to this worker.
   void add_assigned(const Rate& rate) { assigned_ += rate; }
@@ -66,6 +69,19 @@ class WorkerReservation {
   // Tunnels that this worker inherits if domain is lost.
   void add_standby(FailureDomainIndex domain, const Rate& rate);
   void remove_standby(FailureDomainIndex domain, const Rate& rate);
+
+  // The same tunnels, by the node that runs them. They matter once a domain's loss is not covered.
+  void add_node_standby(const OwnerId& owner, const Rate& rate) { node_standby_[owner] += rate; }
+  void remove_node_standby(const OwnerId& owner, const Rate& rate) {
+    if ((node_standby_[owner] -= rate) == Rate{}) node_standby_.erase(owner);
+  }
+  [[nodiscard]] Rate get_node_standby(const OwnerId& owner) const {
+    const auto entry = node_standby_.find(owner);
+    return entry == node_standby_.end() ? Rate{} : entry->second;
+  }
+  [[nodiscard]] bool has_node_standby_capacity(const OwnerId& owner, const Rate& rate) const {
+    return has_capacity_beside(get_node_standby(owner), rate, overcommit_ratio_);
+  }
 
   // What the assigned tunnels use of their tenants' shared commitments. The pool as a whole
   // reserves those, so they are no part of the invariant.
@@ -97,17 +113,17 @@ class WorkerReservation {
   // Whether add_assigned() and add_standby(), respectively, would keep the invariant.
   [[nodiscard]] bool has_capacity(const Rate& rate) const;
   [[nodiscard]] bool has_standby_capacity(FailureDomainIndex domain, const Rate& rate) const {
-    return has_capacity_beside(get_standby(domain), rate);
+    return has_capacity_beside(get_standby(domain), rate, max_utilization_);
   }
 
   [[nodiscard]] bool has_capacity_without_reserve(const Rate& rate) const {
-    return has_capacity_beside({}, rate);
+    return has_capacity_beside({}, rate, overcommit_ratio_);
   }
 
   // Whether the worker could carry its tunnels after the loss of domain, once the departing ones
   // have left.
   [[nodiscard]] bool covers_loss(FailureDomainIndex domain) const {
-    return (assigned_ + get_standby(domain)).fits_within(capacity_, overcommit_ratio_);
+    return (assigned_ + get_standby(domain)).fits_within(capacity_, max_utilization_);
   }
   // Returns by how much the invariant is violated once the departing tunnels have left. It is
   // nonzero only after a loss of capacity.
@@ -117,10 +133,12 @@ class WorkerReservation {
   // Returns rate plus the standby of the domain whose loss needs the most capacity. If a larger
   // standby fits too, it may add that instead.
   [[nodiscard]] Rate add_failure_reserve(const Rate& rate) const;
-  [[nodiscard]] bool has_capacity_beside(const Rate& standby, const Rate& rate) const;
+  [[nodiscard]] bool has_capacity_beside(const Rate& standby, const Rate& rate,
+                                         double max_utilization) const;
 
   CapacityModel capacity_;
   double overcommit_ratio_;
+  double max_utilization_ = overcommit_ratio_;
   Load load_capacity_ = 0;
   Load load_ = 0;
   Rate assigned_;
@@ -129,6 +147,7 @@ class WorkerReservation {
   Rate departing_;
   std::uint64_t departure_count_ = 0;
   absl::flat_hash_map<FailureDomainIndex, Rate> standby_;
+  absl::flat_hash_map<OwnerId, Rate> node_standby_;
   Rate failure_reserve_;  // The maximum of standby_, in each dimension separately.
 };
 

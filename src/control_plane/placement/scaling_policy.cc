@@ -11,7 +11,7 @@
 namespace ipsecgw {
 
 PoolSummary summarize_pool(const NodePool& pool) {
-  PoolSummary summary{.reserve_node_count = 1};
+  PoolSummary summary{.reserve_node_count = 1, .admissible_share = pool.get_admissible_share()};
   Load capacity = 0;
   Load committed = 0;
   Load load = 0;
@@ -68,7 +68,8 @@ std::size_t count_attainable_nodes(const NodePool& pool) {
 std::size_t count_required_nodes(const PoolSummary& summary, const PoolOptions& options) {
   const double demand = std::max(summary.committed / options.overcommit_ratio, summary.load);
   const std::size_t count =
-      static_cast<std::size_t>(std::ceil(demand / options.target_utilization)) +
+      static_cast<std::size_t>(
+          std::ceil(demand / std::min(options.target_utilization, summary.admissible_share))) +
       summary.reserve_node_count;
   return summary.has_deficit ? std::max(count, summary.node_count + 1) : count;
 }
@@ -87,7 +88,7 @@ double count_missing_nodes(const NodePool& pool, const Rate& shared_rate, const 
   for (const PoolNode& node : pool.get_nodes()) {
     if (node.is_draining) continue;
     const double node_capacity = static_cast<double>(node.workers.size()) *
-                                 pool.get_options().overcommit_ratio /
+                                 pool.get_options().overcommit_ratio * pool.get_admissible_share() /
                                  rate.get_utilization(node.total.get_capacity());
     ++node_count;
     capacity += node_capacity;

@@ -11,6 +11,7 @@ namespace ipsecgw {
 struct PoolSummary {
   std::size_t node_count = 0;
   std::size_t reserve_node_count = 0;  // The nodes that one failure can remove.
+  double admissible_share = 1;         // See NodePool::get_admissible_share().
   double committed = 0;
   double load = 0;
   bool has_deficit = false;

@@ -129,8 +129,10 @@ double count_free_workers(const NodePool& pool) {
   const bool has_reserve = pool.get_options().max_node_count > 0 || pool.get_domain_count() > 1;
   const std::size_t reserve_count =
       std::max(has_reserve ? summary.reserve_node_count : 0, count_reserve_at_max_size(pool));
-  const double free_node_count = static_cast<double>(count_attainable_nodes(pool)) -
-                                 static_cast<double>(reserve_count) - summary.committed;
+  const double free_node_count =
+      (static_cast<double>(count_attainable_nodes(pool)) - static_cast<double>(reserve_count)) *
+          summary.admissible_share -
+      summary.committed;
   return free_node_count * static_cast<double>(pool.get_nodes().front().workers.size());
 }
 

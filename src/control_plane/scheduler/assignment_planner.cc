@@ -387,11 +387,18 @@ void AssignmentPlanner::repair_fallback(TunnelReservation& tunnel) {
       pool_.find_worker(tunnel.fallback)->has_standby_capacity(tunnel.domain, tunnel.rate)) {
     return;
   }
-  if (const auto fallback = policy_.select_fallback(tunnel, CapacityCheck::enforce)) {
+  std::optional<WorkerId> fallback = policy_.find_fallback(tunnel, CapacityCheck::enforce);
+  // Without the capacity for the loss of the domain, the fallbacks cover that of the node.
+  if (!fallback &&
+      !(is_usable && pool_.find_worker(tunnel.fallback)
+                         ->has_node_standby_capacity(tunnel.worker.owner, tunnel.rate))) {
+    fallback = policy_.find_fallback(tunnel, CapacityCheck::enforce_without_reserve);
+  }
+  if (fallback) {
     tunnel.fallback = *fallback;
   } else if (!is_usable) {
     // A fallback without capacity still keeps the tunnel up. Its deficit stops admission.
-    tunnel.fallback = policy_.select_fallback(tunnel, CapacityCheck::skip).value_or(WorkerId{});
+    tunnel.fallback = policy_.find_fallback(tunnel, CapacityCheck::skip).value_or(WorkerId{});
   }
 }
 

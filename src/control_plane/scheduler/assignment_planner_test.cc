@@ -59,6 +59,38 @@ TEST_F(AssignmentTest, ReservesForTheLossOfAWholeDomain) {
   EXPECT_THAT(get_outcome(make_create_tunnel({.number = 999})), HasSubstr("for a fallback"));
 }
 
+class ZoneAssignmentTest : public AssignmentTest, public testing::WithParamInterface<int> {};
+
+// The parameter is the number of nodes in each of three zones.
+TEST_P(ZoneAssignmentTest, FullPoolCarriesItsCommitmentsWithoutAZoneAndAnotherNode) {
+  const int zone_size = GetParam();
+  for (const char* zone : {"a", "b", "c"})
+    add_nodes(zone_size, {.failure_domain = zone, .rack = "1"});
+  const int max_tunnel_count_per_node = 100 * zone_size / (zone_size + 1);
+
+  EXPECT_THAT(create_tunnels(200 * zone_size, {.rate = make_rate(10)}),
+              AllOf(Ge(2 * zone_size * (max_tunnel_count_per_node - 1)),
+                    Le(2 * zone_size * max_tunnel_count_per_node)));
+  EXPECT_THAT(list_violations(), IsEmpty());
+
+  for (int index = 0; index < zone_size; ++index) control_plane.fail_node(owners[index]);
+  wait_for_repair();
+  EXPECT_THAT(count_tunnels_by_node(), Each(Pair(_, Le(max_tunnel_count_per_node))));
+  CountsByNode counts_after_failover = count_tunnels_by_node();
+  const std::string last_node = fmt::format("n{}", owners.size() - 1);
+  for (const auto& [index, entry] : state.assignments.get_entries()) {
+    if (get_node_name(entry.record.worker()) != last_node) continue;
+    ++counts_after_failover[get_node_name(entry.record.fallback())];
+  }
+  EXPECT_THAT(counts_after_failover, Each(Pair(_, Le(100))));
+
+  control_plane.fail_node(owners.back());
+  wait_for_repair();
+  EXPECT_THAT(count_tunnels_by_node(), AllOf(SizeIs(2 * zone_size - 1), Each(Pair(_, Le(100)))));
+}
+
+INSTANTIATE_TEST_SUITE_P(ZoneSizes, ZoneAssignmentTest, testing::Values(1, 3, 6));
+
 TEST_F(AssignmentTest, RefusalNamesTheDimensionThatIsShort) {
   EXPECT_EQ(get_outcome(make_create_tunnel({})), "no active node can take the tunnel");
   add_nodes(2, {.worker_count = 2});

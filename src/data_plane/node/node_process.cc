@@ -306,6 +306,7 @@ proto::NodeDescriptor make_descriptor(const NodeConfig& config, const Incarnatio
   *descriptor.mutable_incarnation() = to_proto(incarnation);
   descriptor.set_name(config.member.name);
   descriptor.set_failure_domain(config.member.failure_domain);
+  descriptor.set_rack(config.member.rack);
   advertise_capacity(
       apply_interface_speeds(cost_model, read_interface_uses(list_network_loads(config)),
                              config.worker_count),

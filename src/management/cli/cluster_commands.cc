@@ -162,6 +162,7 @@ std::vector<Parameter> make_start_parameters() {
       {"--controllers", "COUNT", "Controllers (default: 3)"},
       {"--frontends", "COUNT", "Front ends (default: 2)"},
       {"--nodes-per-failure-domain", "COUNT", "Nodes that count as one machine (default: 1)"},
+      {"--zones", "COUNT", "Zones over which every role is spread (default: none)"},
       {"--node-start-delay", "DURATION", "Emulated boot time of an added node (default: 0)"},
       {"--gateway-address", "ADDRESS", "Address for UDP 500 and 4500 (default: loopback)"},
       {"--vxlan-address", "ADDRESS", "Address for UDP 4789 (default: loopback)"},

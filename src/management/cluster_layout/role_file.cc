@@ -89,7 +89,8 @@ Json make_role_file(const ClusterLayout& cluster, const ProcessLayout& process) 
     add_store_fields(cluster, process, file);
     return file;
   }
-  file["failure_domain"] = process.failure_domain;
+  file[process.rack.empty() ? "failure_domain" : "zone"] = process.failure_domain;
+  if (!process.rack.empty()) file["rack"] = process.rack;
   file["controllers"] = list_endpoints(cluster, ProcessRole::controller, ProcessPort::rpc);
   if (process.role == ProcessRole::controller) {
     add_controller_fields(cluster, process, file);

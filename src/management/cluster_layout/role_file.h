@@ -17,6 +17,7 @@ struct ProcessLayout {
   ProcessRole role = ProcessRole::node;
   std::string name;
   std::string failure_domain;
+  std::string rack;         // If set, failure_domain is a zone.
   IpAddress data_address;   // Of its links and ledger.
   Endpoint first_endpoint;  // Of its block of TCP ports.
   std::string frontend_group;

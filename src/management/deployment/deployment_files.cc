@@ -33,7 +33,8 @@ struct PlannedFile {
 ProcessLayout make_process_layout(const InventoryMachine& machine, ProcessRole role) {
   return {.role = role,
           .name = fmt::format("{}-{}", get_process_role_name(role), machine.name),
-          .failure_domain = machine.failure_domain,
+          .failure_domain = machine.location.failure_domain,
+          .rack = machine.location.rack,
           .data_address = machine.address,
           .first_endpoint = {machine.address, first_ports.at(static_cast<std::size_t>(role))},
           .frontend_group = machine.frontend_group ? machine.frontend_group->name : ""};

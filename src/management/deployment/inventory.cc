@@ -107,8 +107,7 @@ void read_overrides(FieldReader& reader, const Json& sections, RoleOverrides& ov
 InventoryMachine read_machine(FieldReader& reader, const std::vector<InventoryGroup>& groups,
                               const RoleOverrides& common_overrides, const Json& sections) {
   const std::string name = reader.read_required("name", parse_resource_name);
-  InventoryMachine entry{name, read_address(reader, "address"),
-                         reader.read_optional("failure_domain", parse_member_name).value_or(name)};
+  InventoryMachine entry{name, read_address(reader, "address"), read_member_location(reader, name)};
   for (const ProcessRole role : reader.read_list("roles", parse_process_role)) {
     if (!entry.overrides_by_role.emplace(role, common_overrides.at(role)).second) {
       reader.reject_field("roles", "has a role twice");

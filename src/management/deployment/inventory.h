@@ -8,6 +8,7 @@
 
 #include "management/cluster_layout/process_role.h"
 #include "shared/common/address.h"
+#include "shared/rpc/member_config.h"
 
 namespace ipsecgw {
 
@@ -42,7 +43,7 @@ using RoleOverrides = std::map<ProcessRole, std::vector<nlohmann::ordered_json>>
 struct InventoryMachine {
   std::string name;
   IpAddress address;
-  std::string failure_domain;
+  MemberLocation location;
   RoleOverrides overrides_by_role;               // Has exactly the machine's roles.
   std::optional<InventoryGroup> frontend_group;  // Set if it has that role.
 };

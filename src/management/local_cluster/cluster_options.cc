@@ -37,7 +37,9 @@ bool LocalClusterOptions::uses_dpdk() const { return settings.get_text("data_pat
 
 std::uint32_t LocalClusterOptions::get_machine_number(std::uint32_t node_number) const {
   const std::uint32_t index = node_number - 1;
-  return (machine_count ? index % *machine_count : index / nodes_per_failure_domain) + 1;
+  if (machine_count) return index % *machine_count + 1;
+  const std::uint32_t stride = zone_count.value_or(1);
+  return index / stride / nodes_per_failure_domain * stride + index % stride + 1;
 }
 
 void read_process_options(FieldReader& reader, LocalClusterOptions& options) {
@@ -48,6 +50,9 @@ void read_process_options(FieldReader& reader, LocalClusterOptions& options) {
   read_option(reader, "nodes_per_failure_domain", parse_node_count,
               options.nodes_per_failure_domain);
   read_option(reader, "machines", parse_node_count, options.machine_count);
+  read_option(reader, "zones", CountParser{2, 9}, options.zone_count);
+  if (options.zone_count && options.machine_count)
+    reader.reject_field("zones", "conflicts with machines");
   read_option(reader, "node_start_delay", parse_duration, options.node_start_delay);
   if (reader.has_field("max_nodes")) options.settings.read_field(reader, "min_nodes", "nodes");
   options.settings.read_fields(reader);
@@ -69,8 +74,10 @@ void read_edge_options(FieldReader& reader, LocalClusterOptions& options) {
   }
   read_option(reader, "frontend_placement", parse_frontend_placement, options.frontend_placement);
   if (options.frontend_placement == FrontendPlacement::separate) return;
-  const std::uint32_t machine_count =
-      options.machine_count.value_or(options.get_machine_number(options.node_count));
+  std::uint32_t machine_count = options.machine_count.value_or(0);
+  for (std::uint32_t number = 1; number <= options.node_count; ++number) {
+    machine_count = std::max(machine_count, options.get_machine_number(number));
+  }
   if (!options.uses_direct_path() || options.uses_dpdk()) {
     reader.reject_field("frontend_placement", "nodes needs --data-path direct");
   } else if (options.frontend_count > machine_count) {
@@ -87,6 +94,7 @@ nlohmann::json encode_stored_options(const LocalClusterOptions& options) {
                         {"node_start_delay", format_exact_duration(options.node_start_delay)},
                         {"settings", options.settings.get_texts()}};
   if (options.machine_count) object["machines"] = *options.machine_count;
+  if (options.zone_count) object["zones"] = *options.zone_count;
   if (options.gateway_address) object["gateway_address"] = options.gateway_address->to_string();
   if (options.vxlan_address) object["vxlan_address"] = options.vxlan_address->to_string();
   if (options.frontend_placement == FrontendPlacement::nodes)

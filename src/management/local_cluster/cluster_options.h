@@ -19,6 +19,9 @@ struct LocalClusterOptions {
   // If set, the processes of each role are assigned round-robin to the failure domains "machine-1"
   // to "machine-N", and nodes_per_failure_domain does not apply.
   std::optional<std::uint32_t> machine_count;
+  // If set, the processes of each role are assigned round-robin to "zone-1" to "zone-N", and
+  // nodes_per_failure_domain nodes of a zone share a rack.
+  std::optional<std::uint32_t> zone_count;
   Duration node_start_delay{};  // Stands in for the boot time of a machine.
   // The internal network is the loopback interface.
   SettingValues settings{std::map<std::string, std::string>{{"mtu", "9000"}}};
@@ -37,7 +40,7 @@ struct LocalClusterOptions {
   // Whether nodes send for themselves, as they also do on DPDK.
   [[nodiscard]] bool uses_direct_path() const;
   [[nodiscard]] bool uses_dpdk() const;
-  // Returns the number, from 1, of the machine or failure domain of a node.
+  // Returns the number, from 1, of the machine, failure domain or rack of a node.
   [[nodiscard]] std::uint32_t get_machine_number(std::uint32_t node_number) const;
   // Whether each node has a front end on its machine, which starts and stops with it.
   [[nodiscard]] bool has_frontend_per_node() const {

@@ -111,6 +111,8 @@ Expected<ProcessRecord*> Manifest::find_process(std::string_view name) {
 }
 
 std::string Manifest::get_failure_domain(const ProcessRecord& process) const {
+  if (options.zone_count)
+    return fmt::format("zone-{}", (process.number - 1) % *options.zone_count + 1);
   const std::optional<std::uint32_t> machine_number = get_machine_number(process);
   const std::uint32_t number = process.role == ProcessRole::frontend && machine_number
                                    ? *machine_number
@@ -118,6 +120,12 @@ std::string Manifest::get_failure_domain(const ProcessRecord& process) const {
   if (options.machine_count) return fmt::format("machine-{}", number);
   if (process.role != ProcessRole::node && !machine_number) return process.get_name();
   return fmt::format("{}-{}", options.nodes_per_failure_domain > 1 ? "domain" : "node", number);
+}
+
+std::string Manifest::get_rack(const ProcessRecord& process) const {
+  if (!options.zone_count) return "";
+  if (process.role != ProcessRole::node) return process.get_name();
+  return fmt::format("rack-{}", options.get_machine_number(process.number));
 }
 
 std::optional<std::uint32_t> Manifest::get_machine_number(const ProcessRecord& process) const {
@@ -164,6 +172,7 @@ ProcessLayout Manifest::get_layout(const ProcessRecord& process) const {
   return {.role = process.role,
           .name = process.get_name(),
           .failure_domain = get_failure_domain(process),
+          .rack = get_rack(process),
           .data_address = data_address,
           .first_endpoint = {has_machine ? data_address : internal_address, process.first_port}};
 }

@@ -41,6 +41,8 @@ struct Manifest {
 
   [[nodiscard]] Expected<ProcessRecord*> find_process(std::string_view name);
   [[nodiscard]] std::string get_failure_domain(const ProcessRecord& process) const;
+  // Empty without zones.
+  [[nodiscard]] std::string get_rack(const ProcessRecord& process) const;
   // Returns nullopt unless process runs in the network namespace of a machine.
   [[nodiscard]] std::optional<std::uint32_t> get_machine_number(const ProcessRecord& process) const;
   [[nodiscard]] LocalMachine get_machine(std::uint32_t number) const;

@@ -13,9 +13,19 @@ namespace ipsecgw {
 
 inline constexpr Duration default_failure_timeout = 300ms;
 
+// A zone is a failure domain that has racks.
+struct MemberLocation {
+  std::string failure_domain;
+  std::string rack;  // Empty outside a zone.
+};
+
+// Reads either failure_domain, or zone and rack. failure_domain and rack default to name.
+[[nodiscard]] MemberLocation read_member_location(FieldReader& reader, const std::string& name);
+
 struct MemberConfig {
   std::string name;
-  std::string failure_domain;                // Default: name.
+  std::string failure_domain;
+  std::string rack;
   std::vector<Endpoint> controllers;         // The control RPC endpoint of every controller.
   TlsCredentials tls;                        // tls: {ca_file, certificate_file, key_file}
   std::optional<Endpoint> metrics_endpoint;  // Serves Prometheus metrics if set.

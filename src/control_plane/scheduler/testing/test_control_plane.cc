@@ -84,6 +84,7 @@ OwnerId TestControlPlane::add_node(const TestNodeOptions& options) {
   *node.mutable_incarnation() = to_proto(IncarnationId::generate(observer_.random));
   node.set_name(options.name);
   node.set_failure_domain(options.failure_domain.empty() ? options.name : options.failure_domain);
+  node.set_rack(options.rack);
   node.mutable_capacity()->set_bits_per_second(options.capacity.bits_per_second);
   node.mutable_capacity()->set_packets_per_second(options.capacity.packets_per_second);
   while (node.workers_size() < options.worker_count) node.add_workers();

@@ -14,6 +14,7 @@ namespace ipsecgw {
 struct TestNodeOptions {
   std::string name;
   std::string failure_domain;  // Default: name.
+  std::string rack;
   Rate capacity{1'000'000'000, 1'000'000};
   int worker_count = 1;
   std::optional<Rate> frontend_capacity;  // Adds a front end to the machine of "node-N".
