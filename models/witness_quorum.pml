@@ -3,7 +3,7 @@
  * successor.pml assumes of a ledger: all readers and the owner agree on one successor, and a reader
  * gets every counter that the owner commits, before or after.
  *
- * Nothing is assumed of the store: either claimant asks any witnesses of either set at any time,
+ * Nothing is assumed of the store: each of three claimants asks any witnesses of either set at any time,
  * and any witness is told to free the ledger at any time. The old set has witnesses 0 to 2, and the
  * new one has 1 to 3. A crash is a process that takes no more steps.
  * Each MUTANT_* flag removes one rule.
@@ -36,7 +36,7 @@ byte holders = OLD_SET, sealed, freed;
 byte chosen_successor;
 bit is_counter_used, has_reader_missed_counter;
 
-hidden byte witness, read_stage, read_counter, voters;
+hidden byte witness, read_stage, read_counter, voters, read_set, votes, first_vote;
 
 #ifdef MUTANT_NO_JOINT_QUORUM
 #define IS_COMMITTED(mask) HAS_QUORUM(mask, (stage == NEW -> NEW_SET : OLD_SET))
@@ -71,6 +71,12 @@ hidden byte witness, read_stage, read_counter, voters;
 #define CAN_VOTE(w) (stored_successor[w] == NONE)
 #endif
 
+#ifdef MUTANT_SPLIT_OF_TWO_VOTES
+#define IS_SPLIT (read_stage != JOINT && COUNT(votes) >= 2)
+#else
+#define IS_SPLIT (read_stage != JOINT && COUNT(votes) == 3)
+#endif
+
 #define CHOOSE(successor) assert(chosen_successor == NONE || chosen_successor == successor); chosen_successor = successor
 
 inline accept_update(w) { holders = holders | BIT(w); stored_stage[w] = stage }
@@ -87,8 +93,18 @@ inline read_answers(mask, claimant) {
     :: else
     fi
   }
+  /* If the three members name three successors, the first member's wins. */
+  read_set = (read_stage == NEW -> NEW_SET : OLD_SET); votes = 0; first_vote = NONE;
+  for (witness : 0 .. WITNESS_COUNT - 1) {
+    if
+    :: mask & sealed & holders & read_set & BIT(witness) ->
+       votes = votes | BIT(stored_successor[witness]);
+       first_vote = (first_vote == NONE -> stored_successor[witness] : first_vote)
+    :: else
+    fi
+  }
   if
-  :: IS_ELECTED ->
+  :: IS_ELECTED || (IS_SPLIT && first_vote == claimant) ->
      CHOOSE(claimant);
      has_reader_missed_counter = has_reader_missed_counter | !read_counter;
      assert(!(is_counter_used && has_reader_missed_counter))
@@ -96,9 +112,9 @@ inline read_answers(mask, claimant) {
   fi
 }
 
-#define READ(mask) d_step { read_answers(mask, 1) } :: d_step { read_answers(mask, 2) }
+#define READ(mask) d_step { read_answers(mask, 1) } :: d_step { read_answers(mask, 2) } :: d_step { read_answers(mask, 3) }
 #define CLAIM(claimant) d_step { (claimant == 1 || !counter) -> sealed = sealed | BIT(w); \
-  has_second_claimant = has_second_claimant | (claimant == 2); \
+  has_second_claimant = has_second_claimant | (claimant != 1); \
   stored_successor[w] = (CAN_VOTE(w) -> claimant : stored_successor[w]) }
 #define IS_RECIPIENT(w) (ACCEPTS_UPDATE(w) && (stage != OLD || (OLD_SET & BIT(w))))
 
@@ -115,7 +131,7 @@ end:
        stored_counter[w] = counter; stored_successor[w] = named_successor;
        joint_acknowledgements = joint_acknowledgements | BIT(w) }
   /* One claimant suffices to miss the counter. */
-  :: CLAIM(1) :: CLAIM(2)
+  :: CLAIM(1) :: CLAIM(2) :: CLAIM(3)
   :: d_step { w == 1 -> freed = BIT(w); holders = holders & ~BIT(w);
        stored_stage[w] = OLD; stored_counter[w] = 0; stored_successor[w] = NONE }
   od

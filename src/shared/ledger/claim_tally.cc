@@ -77,7 +77,26 @@ std::optional<SealedTenure> ClaimTally::find_result() const {
       return SealedTenure{answer.successor, merge_entries()};
     }
   }
-  return std::nullopt;
+  const TenureId successor =
+      authority.next_set_id == 0 ? resolve_split(authority.current_set_id) : 0;
+  if (successor == 0) return std::nullopt;
+  return SealedTenure{successor, merge_entries()};
+}
+
+// If every member has voted and no successor has a write quorum, then neither the owner nor a
+// claimant has chosen one, and every claimant that hears all members makes the same choice.
+TenureId ClaimTally::resolve_split(std::uint64_t set_id) const {
+  const proto::WitnessSet* set = find_set(set_id);
+  if (set == nullptr || set->witnesses().empty()) return 0;
+  std::map<TenureId, std::size_t> vote_counts;
+  for (const proto::Witness& witness : set->witnesses()) {
+    const Answer* answer = find_answer(witness);
+    if (answer == nullptr || answer->successor == 0 ||
+        ++vote_counts[answer->successor] >= get_write_quorum(set->witnesses_size())) {
+      return 0;
+    }
+  }
+  return find_answer(set->witnesses(0))->successor;
 }
 
 const ClaimTally::Answer* ClaimTally::find_answer(const proto::Witness& witness) const {

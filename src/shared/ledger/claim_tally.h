@@ -32,7 +32,7 @@ class ClaimTally {
   // Returns the members of the sets whose answers are incomplete, or lack a set that is needed.
   [[nodiscard]] std::vector<NodeAddress> list_missing_witnesses() const;
   // Returns nullopt until a seal quorum of each set of the latest LedgerAuthority among the answers
-  // names one successor.
+  // names one successor, or three members have each named another.
   [[nodiscard]] std::optional<SealedTenure> find_result() const;
 
  private:
@@ -51,6 +51,8 @@ class ClaimTally {
   [[nodiscard]] LedgerAuthority get_latest_authority() const;
   [[nodiscard]] const proto::WitnessSet* find_set(std::uint64_t set_id) const;
   [[nodiscard]] bool has_seal_quorum(std::uint64_t set_id, TenureId successor) const;
+  // Returns zero unless the votes of the set can never name a successor.
+  [[nodiscard]] TenureId resolve_split(std::uint64_t set_id) const;
   [[nodiscard]] std::map<SaId, LedgerRecord> merge_entries() const;
 
   std::vector<proto::WitnessSet> sets_;

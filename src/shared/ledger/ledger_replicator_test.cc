@@ -209,6 +209,19 @@ TEST_F(LedgerReplicatorTest, EveryClaimantLearnsTheFirstThatGotASealQuorum) {
   EXPECT_EQ(claim_tenure({0, 1, 2}, /*claimant=*/10).value().successor, 20);
 }
 
+TEST_F(LedgerReplicatorTest, ThreeClaimantsWithOneVoteEachAgreeOnceTheyHearEveryWitness) {
+  set_witnesses(make_set(1, {0, 1, 2}));
+  raise_marks(1);
+  ASSERT_TRUE(wait_for_commit(1ms));
+  for (const std::size_t index : {0, 1, 2}) {
+    EXPECT_FALSE(claim_tenure({index}, /*claimant=*/10 + index).has_value());
+  }
+  EXPECT_FALSE(claim_tenure({0, 1}, /*claimant=*/10).has_value());
+  for (const TenureId claimant : {10, 11, 12, 13}) {
+    EXPECT_EQ(claim_tenure({0, 1, 2}, claimant).value().successor, 10);
+  }
+}
+
 TEST_F(LedgerReplicatorTest, ClaimDoesNotReplaceTheSuccessorThatTheOwnerHasNamed) {
   set_witnesses(make_set(1, {0, 1, 2}));
   LedgerReplicator& replicator = owner.modify_replicator();
