@@ -38,7 +38,7 @@ after its registration, packets do not wait for that, and the predecessors are k
 
 The simulator found a fourth, once in 10,800 seeds. During a partition, the scheduler replaced a proposed set because of a status that the owner had sent before it got that proposal.
 The owner had meanwhile moved its ledger there, so after its eviction the claimant asked the wrong witnesses, and the child SA was rekeyed. A proposal is now replaced only
-after a status that has seen it. The owner can still move while such a replacement is being stored. Closing that too needs a record that keeps abandoned proposals.
+after a status that has seen it. The owner could still move while such a replacement was being stored. [Witnesses that name their successors](owner-chosen-witnesses.md) closed that, and a tie-breaker keeps the SAs of a pool of two.
 
 ## Models
 

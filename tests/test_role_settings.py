@@ -52,6 +52,18 @@ def test_reference_is_current() -> None:
     assert f"\n\n{table}\n" in (REPOSITORY_DIRECTORY / "docs/configuration.md").read_text()
 
 
+def test_zone_and_rack_reach_the_role_file(tmp_path: Path) -> None:
+    inventory = load_inventory()
+    inventory["machines"] += [
+        {"name": "z1", "address": "10.0.77.1", "roles": ["node"], "zone": "A", "rack": "r1"},
+        {"name": "z2", "address": "10.0.77.2", "roles": ["node"], "zone": "b"}]
+    generate_files(tmp_path, inventory).check_returncode()
+
+    files = [read_role_file(tmp_path, name, "node") for name in ("z1", "z2")]
+    assert [(file["zone"], file["rack"]) for file in files] == [("a", "r1"), ("b", "z2")]
+    assert "failure_domain" not in files[0]
+
+
 def test_failure_domain_size_omits_nodes_above_max_nodes(tmp_path: Path) -> None:
     inventory = load_inventory()
     inventory |= {"max_nodes": 6, "controller": {"provisioner": PROVISIONER}}
