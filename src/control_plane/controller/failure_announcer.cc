@@ -35,7 +35,6 @@ void FailureAnnouncer::handle_subscription(const proto::SteeringSubscription& su
     if (!context_.state.is_owner_active(owner)) continue;
     proto::NodeRecord record = *context_.state.nodes.find_record(owner);
     record.set_state(proto::OWNER_STATE_FAILED);
-    record.set_activates_standbys(true);
     context_.state.nodes.apply_unstored(owner, record);
   }
 }

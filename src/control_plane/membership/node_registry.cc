@@ -102,7 +102,6 @@ void NodeRegistry::add_eviction(Transaction& transaction, const OwnerId& owner) 
     return;
   }
   record.set_state(proto::OWNER_STATE_FAILED);
-  record.set_activates_standbys(true);
   record = witness_reports_->update_record(owner, record).value_or(record);
   state_.nodes.add_put(transaction, owner, record);
 }

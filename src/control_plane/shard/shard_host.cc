@@ -372,7 +372,8 @@ class ShardHost::Implementation {
         current != nullptr && current->record.state() == proto::OWNER_STATE_SEALED) {
       return;
     }
-    const bool has_failed = current != nullptr && current->record.activates_standbys();
+    const bool has_failed =
+        current != nullptr && current->record.state() >= proto::OWNER_STATE_FAILED;
     for (const TunnelIndex index : services_.index.list_owner_tunnels(owner)) {
       if (!has_failed || !has_current_standby(index)) schedule_tunnel(index);
     }

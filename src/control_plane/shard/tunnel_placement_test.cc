@@ -111,6 +111,7 @@ TEST_F(TunnelPlacementTest, FailoverNamesTheWitnessesAndDoesNotWaitForTheStoredS
   owner.set_state(proto::OWNER_STATE_FAILED);
   owner.mutable_witness_set()->set_generation(11);
   owner.mutable_proposed_witness_set()->set_generation(22);
+  remove_standbys(0);
   put_record(state.nodes, get_worker(0).owner, owner);
   loop.run_for(10ms);
 

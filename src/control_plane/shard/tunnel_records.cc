@@ -35,7 +35,7 @@ std::shared_ptr<const proto::PlacementRecord> derive_implied_acquire(
     const ClusterState& state, const proto::PlacementRecord* placement) {
   if (placement == nullptr || !placement->has_standby()) return nullptr;
   const proto::NodeRecord* owner = find_owner_record(state, *placement);
-  if (owner == nullptr || !owner->activates_standbys()) return nullptr;
+  if (owner == nullptr || owner->state() < proto::OWNER_STATE_FAILED) return nullptr;
   return std::make_shared<proto::PlacementRecord>(create_standby_acquire(*placement));
 }
 

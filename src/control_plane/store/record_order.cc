@@ -9,7 +9,6 @@ std::optional<proto::NodeRecord> merge_unstored(const proto::NodeRecord& unstore
   if (current == nullptr || current->state() >= unstored.state()) return std::nullopt;
   proto::NodeRecord merged = *current;
   merged.set_state(unstored.state());
-  merged.set_activates_standbys(unstored.activates_standbys());
   return merged;
 }
 

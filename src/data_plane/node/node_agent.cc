@@ -189,7 +189,9 @@ void NodeAgent::handle_commands(const IncarnationId& controller,
   for (const proto::AcquireCommand& command : commands.acquires()) {
     if (!accept_command(controller, command)) continue;
     if (std::optional<SharedRoutes> routes = route_cache_.resolve_routes(controller, command)) {
-      batches[command.worker().index()].acquires.push_back({command, std::move(*routes)});
+      auto& acquires = batches[command.worker().index()].acquires;
+      acquires.push_back({command, std::move(*routes)});
+      copies.add_sa_sets(acquires.back().command);
     }
   }
   if (commands.requests_inventory()) {

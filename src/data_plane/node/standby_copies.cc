@@ -36,6 +36,10 @@ std::vector<WorkerCommands::Acquire> StandbyCopies::take_copies(const OwnerId& o
   return copies;
 }
 
+void StandbyCopies::add_sa_sets(proto::AcquireCommand& command) const {
+  if (const proto::AcquireCommand* copy = find_copy(command)) merge_sa_sets(*copy, command);
+}
+
 proto::TunnelStatus StandbyCopies::get_status(const proto::AcquireCommand& command) const {
   proto::TunnelStatus status;
   status.set_tunnel_index(command.tunnel_index());

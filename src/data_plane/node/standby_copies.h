@@ -19,6 +19,9 @@ class StandbyCopies {
   // Removes and returns the copies whose predecessor is a worker of owner.
   [[nodiscard]] std::vector<WorkerCommands::Acquire> take_copies(const OwnerId& owner);
 
+  // Adds the SA sets of the copy for the same tenure, whose records the controller may lack.
+  void add_sa_sets(proto::AcquireCommand& command) const;
+
   // Describes the copy for the tunnel, epoch and worker of command. An absent one has version zero.
   [[nodiscard]] proto::TunnelStatus get_status(const proto::AcquireCommand& command) const;
 

@@ -123,7 +123,20 @@ void ShardCluster::set_owner_state(std::size_t node, proto::OwnerState owner_sta
   put_record(state.nodes, get_worker(node).owner, make_node_record(node, owner_state));
 }
 
+void ShardCluster::remove_standbys(std::size_t node) {
+  std::map<TunnelIndex, proto::PlacementRecord> placements;
+  for (const auto& [index, entry] : state.placements.get_entries()) {
+    if (to_worker_id(entry.record.worker()) == get_worker(node)) placements[index] = entry.record;
+  }
+  for (auto& [index, placement] : placements) {
+    placement.clear_standby();
+    placement.set_version(placement.version() + 1);
+    put_record(state.placements, index, placement);
+  }
+}
+
 void ShardCluster::fail_node(std::size_t node) {
+  remove_standbys(node);
   nodes.at(node).is_paused = true;
   set_owner_state(node, proto::OWNER_STATE_FAILED);
 }

@@ -58,7 +58,9 @@ class ShardCluster {
 
   [[nodiscard]] static WorkerId get_worker(std::size_t node) { return {{1, node + 1}, 0}; }
   void set_owner_state(std::size_t node, proto::OwnerState owner_state);
-  // Pauses the node and marks it FAILED.
+  // The node's tunnels are as before their standbys were named, so a failover needs a new acquire.
+  void remove_standbys(std::size_t node);
+  // Pauses the node, removes its standbys and marks it FAILED.
   void fail_node(std::size_t node);
   void seal_node(std::size_t node) { set_owner_state(node, proto::OWNER_STATE_SEALED); }
   void remove_frontend(std::size_t frontend);
