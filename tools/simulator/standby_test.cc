@@ -99,6 +99,52 @@ TEST_F(StandbyTest, TunnelSurvivesTheCrashOfItsOwnerAndItsStandby) {
   EXPECT_EQ(cluster.trace.get_result().violation, "");
 }
 
+TEST_F(StandbyTest, TunnelIsRekeyedWithinThreeSecondsIfItsOwnerDiesWithTwoWitnesses) {
+  connect_tunnels(1);
+  const proto::PlacementRecord placement = get_placement();
+  const proto::NodeRecord owner = *state.nodes.find_record(to_owner_id(placement.worker().owner()));
+  run_for(5s);  // Until then, a new controller excuses every silence.
+
+  int crash_count = 0;
+  for (const proto::Witness& witness : owner.witness_set().witnesses()) {
+    Process& process = cluster.get_process(witness.name());
+    if (&process != cluster.find_node(placement.standby()) && crash_count++ < 2) {
+      process.crash_process();
+    }
+  }
+  cluster.find_node(placement.worker())->crash_process();
+  run_for(100ms);
+
+  expect_traffic_within(2900ms);
+  EXPECT_NE(get_placement().lineage(), placement.lineage());
+}
+
+TEST_F(StandbyTest, TakeoverKeepsItsSasIfTheLedgerIsLostBeforeTheControllersReturn) {
+  connect_tunnels(1);
+  run_for(5s);
+  const proto::PlacementRecord placement = get_placement();
+  const proto::NodeRecord owner = *state.nodes.find_record(to_owner_id(placement.worker().owner()));
+  for (Process& controller : cluster.controllers) controller.crash_process();
+  crash_node(placement.worker());
+  run_for(100ms);
+  expect_traffic_within(1s);
+  int crash_count = 0;
+  for (const proto::Witness& witness : owner.witness_set().witnesses()) {
+    Process& process = cluster.get_process(witness.name());
+    if (&process == cluster.find_node(placement.standby()) || crash_count++ >= 2) continue;
+    process.crash_process();
+    run_for(3s);
+    process.start_process();
+  }
+
+  for (Process& controller : cluster.controllers) controller.start_process();
+  run_for(8s);
+
+  EXPECT_EQ(get_placement().lineage(), placement.lineage());
+  EXPECT_EQ(fleet.get_findings().renegotiations.count, 0U);
+  expect_traffic_within(100ms);
+}
+
 TEST_F(StandbyTest, DeletedTunnelIsNotActivated) {
   connect_tunnels(1);
   control_network.set_message_rewriter([](proto::ControlMessage& message) {

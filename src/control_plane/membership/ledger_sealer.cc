@@ -1,22 +1,22 @@
 #include "control_plane/membership/ledger_sealer.h"
 
+#include <absl/algorithm/container.h>
+
 #include "shared/ledger/quorum.h"
 
 namespace ipsecgw {
 
-LedgerSealer::LedgerSealer(ControllerContext& context, const OwnerId& owner,
-                           const LivenessTimings& timings, Duration current_time)
+LedgerSealer::LedgerSealer(ControllerContext& context, const MemberReports& reports,
+                           const OwnerId& owner)
     : context_(context),
+      reports_(reports),
       owner_(owner),
-      witness_set_(context.state.nodes.find_record(owner)->witness_set()),
-      request_interval_(timings.heartbeat_interval),
-      next_request_time_(current_time),
-      loss_deadline_(current_time + timings.seal_timeout),
-      restart_loss_deadline_(current_time + timings.seal_timeout_after_restart) {}
+      witness_set_(context.state.nodes.find_record(owner)->witness_set()) {}
 
-void LedgerSealer::send_requests(Duration current_time) {
-  if (has_seal_quorum() || current_time < next_request_time_) return;
-  next_request_time_ = current_time + request_interval_;
+void LedgerSealer::send_requests() {
+  const Duration current_time = reports_.liveness.get_observed_time();
+  if (is_sealed() || has_seal_quorum() || current_time < next_request_time_) return;
+  next_request_time_ = current_time + reports_.liveness.get_timings().heartbeat_interval;
   proto::ControlMessage message;
   *message.mutable_seal_request()->mutable_owner() = to_proto(owner_);
   for (const proto::Witness& witness : witness_set_.witnesses()) {
@@ -38,14 +38,14 @@ void LedgerSealer::handle_response(const IncarnationId& witness,
   sealed_witnesses_.insert(witness);
 }
 
-std::optional<Transaction> LedgerSealer::plan_transaction(const OwnersByName& live_owners,
-                                                          Duration current_time) const {
-  if (has_seal_quorum()) return plan_outcome(proto::OWNER_STATE_SEALED);
-  const bool has_timed_out =
-      current_time >= loss_deadline_ ||
-      (current_time >= restart_loss_deadline_ && has_cluster_restarted(live_owners));
-  if (!has_timed_out && can_reach_seal_quorum(live_owners)) return std::nullopt;
-  return plan_outcome(proto::OWNER_STATE_LOST);
+std::optional<Transaction> LedgerSealer::plan_transaction(const OwnersByName& live_owners) const {
+  if (!can_reach_seal_quorum(live_owners)) return plan_outcome(proto::OWNER_STATE_LOST);
+  if (!is_sealed() && has_seal_quorum()) return plan_outcome(proto::OWNER_STATE_SEALED);
+  return std::nullopt;
+}
+
+bool LedgerSealer::is_sealed() const {
+  return context_.state.nodes.find_record(owner_)->state() == proto::OWNER_STATE_SEALED;
 }
 
 bool LedgerSealer::has_seal_quorum() const {
@@ -53,27 +53,25 @@ bool LedgerSealer::has_seal_quorum() const {
 }
 
 bool LedgerSealer::can_reach_seal_quorum(const OwnersByName& live_owners) const {
-  // An owner that runs gives up its counters when the scheduler has evicted its witnesses.
-  const proto::NodeRecord& record = *context_.state.nodes.find_record(owner_);
-  const auto successor = live_owners.find(record.node().name());
-  const bool has_rejoined = successor != live_owners.end() &&
-                            get_incarnation(*context_.state.nodes.find_record(successor->second)) ==
-                                get_incarnation(record);
-  std::size_t possible_count = 0;
-  for (const proto::Witness& witness : witness_set_.witnesses()) {
-    const IncarnationId incarnation = to_incarnation_id(witness.incarnation());
-    const auto live_owner = live_owners.find(witness.name());
-    const bool has_restarted =
-        live_owner != live_owners.end() &&
-        get_incarnation(*context_.state.nodes.find_record(live_owner->second)) != incarnation;
-    const bool is_abandoned =
-        has_rejoined && live_owner == live_owners.end() && !witness.is_tie_breaker();
-    if (sealed_witnesses_.contains(incarnation) ||
-        (!has_restarted && !is_abandoned && !witnesses_without_ledger_.contains(incarnation))) {
-      ++possible_count;
-    }
+  const auto possible_count = absl::c_count_if(witness_set_.witnesses(), [&](const auto& witness) {
+    return !witnesses_without_ledger_.contains(to_incarnation_id(witness.incarnation())) &&
+           !is_unreachable(witness, live_owners);
+  });
+  return std::cmp_greater_equal(possible_count, get_seal_quorum(witness_set_.witnesses_size()));
+}
+
+bool LedgerSealer::is_unreachable(const proto::Witness& witness,
+                                  const OwnersByName& live_owners) const {
+  const IncarnationId incarnation = to_incarnation_id(witness.incarnation());
+  const auto live_owner = live_owners.find(witness.name());
+  if (live_owner != live_owners.end() &&
+      get_incarnation(*context_.state.nodes.find_record(live_owner->second)) != incarnation) {
+    return true;
   }
-  return possible_count >= get_seal_quorum(witness_set_.witnesses_size());
+  const bool is_silent = witness.is_tie_breaker() ? reports_.tie_breakers.is_silent(incarnation)
+                                                  : reports_.nodes.is_silent(incarnation);
+  return is_silent && (!reports_.transport.may_be_reconnecting(incarnation) ||
+                       has_cluster_restarted(live_owners));
 }
 
 // Whether owner_ joined under an earlier scheduler, and every live owner under this one.

@@ -44,18 +44,30 @@ TEST_F(MembershipFailureTest, SealsDeadNodeWithoutDelayAndKeepsRecordWhileNamed)
   }
 }
 
+TEST_F(MembershipFailureTest, SealWaitsForAWitnessThatIsPausedBriefly) {
+  ASSERT_TRUE(start_pool(3, 3));
+  start_frontend("frontend");
+  const OwnerId dead_owner = place_tunnel("node-0");
+  nodes.erase("node-0");
+  nodes["node-1"]->get_ledger().set_paused(true);
+  EXPECT_FALSE(wait_for_state(dead_owner, OWNER_STATE_SEALED, 500ms));
+
+  nodes["node-1"]->get_ledger().set_paused(false);
+  ASSERT_TRUE(wait_for_state(dead_owner, OWNER_STATE_SEALED, 500ms));
+  EXPECT_THAT(get_sealed_marks(dead_owner), ElementsAre(1));
+}
+
 TEST_F(MembershipFailureTest, PausedNodeRejoinsAndStillAnswersAsWitness) {
   ASSERT_TRUE(start_pool(3, 3));
   start_frontend("frontend");
   const OwnerId dead_owner = place_tunnel("node-0");
   const OwnerId paused_owner = nodes["node-1"]->get_owner();
-  nodes.erase("node-0");
   nodes["node-1"]->get_ledger().set_paused(true);
   ASSERT_TRUE(wait_for_state(paused_owner, OWNER_STATE_FAILED, 2s));
-  EXPECT_FALSE(wait_for_state(dead_owner, OWNER_STATE_SEALED, 3s));
 
+  nodes.erase("node-0");
   nodes["node-1"]->get_ledger().set_paused(false);
-  ASSERT_TRUE(wait_for_state(dead_owner, OWNER_STATE_SEALED, 200ms));
+  ASSERT_TRUE(wait_for_state(dead_owner, OWNER_STATE_SEALED, 1s));
   EXPECT_THAT(get_sealed_marks(dead_owner), ElementsAre(1));
   loop.run_for(100ms);
   EXPECT_TRUE(state.is_owner_active(nodes["node-1"]->get_owner()));
@@ -404,11 +416,11 @@ TEST_F(MembershipFailureTest, RestartWithoutFormerWitnessesLosesLedgerAfterShort
   }
   start_node("node-0");
   ASSERT_TRUE(wait_for_state(owner, OWNER_STATE_FAILED, 1s));
-  EXPECT_FALSE(wait_for_state(owner, OWNER_STATE_LOST, 1s));
-  EXPECT_TRUE(wait_for_state(owner, OWNER_STATE_LOST, 1s));
+  EXPECT_FALSE(wait_for_state(owner, OWNER_STATE_LOST, 500ms));
+  EXPECT_TRUE(wait_for_state(owner, OWNER_STATE_LOST, 500ms));
 }
 
-TEST_F(MembershipFailureTest, LedgerWithSilentWitnessesIsLostAfterTimeout) {
+TEST_F(MembershipFailureTest, LedgerIsLostOnceItsWitnessesAreSilent) {
   ASSERT_TRUE(start_pool(8, 8));
   const OwnerId owner = place_tunnel("node-0");
   const std::vector<std::string> witnesses = get_witness_names("node-0");
@@ -416,8 +428,21 @@ TEST_F(MembershipFailureTest, LedgerWithSilentWitnessesIsLostAfterTimeout) {
     nodes.erase(name);
   }
   ASSERT_TRUE(wait_for_state(owner, OWNER_STATE_FAILED, 2s));
-  EXPECT_FALSE(wait_for_state(owner, OWNER_STATE_LOST, 8s));
-  EXPECT_TRUE(wait_for_state(owner, OWNER_STATE_LOST, 2s));
+  EXPECT_TRUE(wait_for_state(owner, OWNER_STATE_LOST, 1s));
+}
+
+TEST_F(MembershipFailureTest, SealedLedgerIsLostWithItsWitnessesAlsoUnderANewScheduler) {
+  ASSERT_TRUE(start_pool(8, 8));
+  const OwnerId owner = place_tunnel("node-0");
+  const std::vector<std::string> witnesses = get_witness_names("node-0");
+  nodes.erase("node-0");
+  ASSERT_TRUE(wait_for_state(owner, OWNER_STATE_SEALED, 1s));
+  start_scheduler();
+
+  nodes.erase(witnesses[0]);
+  EXPECT_FALSE(wait_for_state(owner, OWNER_STATE_LOST, 3s));
+  nodes.erase(witnesses[1]);
+  EXPECT_TRUE(wait_for_state(owner, OWNER_STATE_LOST, 1s));
 }
 
 TEST_F(MembershipFailureTest, NewSchedulerFinishesTheSeal) {

@@ -21,6 +21,10 @@ void add_owner_deletion(const ClusterState& state, Transaction& transaction, con
                                to_proto(owner));
 }
 
+bool may_have_ledger(const proto::NodeRecord& record) {
+  return record.state() == proto::OWNER_STATE_FAILED || record.state() == proto::OWNER_STATE_SEALED;
+}
+
 // The autoscaler stops many nodes at once. Waiting for reports would make that look like the
 // failure of many domains, which slows the eviction of a node that really fails.
 bool is_stopping(const ClusterState& state, const std::string& node_name) {
@@ -109,13 +113,11 @@ void NodeRegistry::add_eviction(Transaction& transaction, const OwnerId& owner) 
 void NodeRegistry::seal_ledgers(const OwnersByName& live_owners) {
   std::erase_if(sealers_, [this](const auto& entry) {
     const proto::NodeRecord* record = state_.nodes.find_record(entry.first);
-    return record == nullptr || record->state() != proto::OWNER_STATE_FAILED ||
+    return record == nullptr || !may_have_ledger(*record) ||
            record->witness_set().generation() != entry.second.get_witness_generation();
   });
-  const Duration current_time = reports_.liveness.get_observed_time();
   for (const auto& [owner, entry] : state_.nodes.get_entries()) {
-    if (entry.record.state() != proto::OWNER_STATE_FAILED) continue;
-    sealers_.try_emplace(owner, context_, owner, reports_.liveness.get_timings(), current_time);
+    if (may_have_ledger(entry.record)) sealers_.try_emplace(owner, context_, reports_, owner);
   }
   for (const auto& [incarnation, report] : reports_.tie_breakers.get_reports()) {
     for (const proto::SealResponse& seal : report.status.seals()) {
@@ -123,9 +125,9 @@ void NodeRegistry::seal_ledgers(const OwnersByName& live_owners) {
     }
   }
   for (auto& [owner, sealer] : sealers_) {
-    sealer.send_requests(current_time);
+    sealer.send_requests();
     if (commits_.contains(owner)) continue;
-    if (auto transaction = sealer.plan_transaction(live_owners, current_time)) {
+    if (auto transaction = sealer.plan_transaction(live_owners)) {
       commits_.commit_transaction(owner, std::move(*transaction));
     }
   }

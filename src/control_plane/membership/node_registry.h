@@ -1,6 +1,6 @@
 // Moves each node record through its states:
 //
-//   absent -> JOINING -> ACTIVE -> FAILED -> SEALED or LOST -> absent
+//   absent -> JOINING -> ACTIVE -> FAILED -> SEALED, LOST or both in turn -> absent
 //
 // A JOINING owner holds no tunnel, so its record is deleted as soon as it fails.
 #pragma once

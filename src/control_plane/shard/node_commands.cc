@@ -6,7 +6,6 @@
 #include "control_plane/store/first_epoch.h"
 #include "control_plane/store/tunnel_liveness.h"
 #include "shared/common/proto_conversion.h"
-#include "shared/ledger/quorum.h"
 
 namespace ipsecgw {
 namespace {
@@ -25,31 +24,6 @@ void fill_spec(const TunnelRecords& records, const NetworkIndex& networks,
   spec.set_child_lifetime_bytes(records.tunnel.record.child_lifetime_bytes());
 }
 
-// Whether a live owner has the name of witness, but another incarnation.
-bool has_witness_restarted(const ClusterState& state, const proto::Witness& witness) {
-  return absl::c_any_of(state.nodes.get_entries(), [&](const auto& entry) {
-    const proto::NodeRecord& record = entry.second.record;
-    return record.state() < proto::OWNER_STATE_FAILED && record.node().name() == witness.name() &&
-           to_incarnation_id(record.node().incarnation()) !=
-               to_incarnation_id(witness.incarnation());
-  });
-}
-
-// Whether restarts have left no witness set of owner with a seal quorum. The scheduler checks this
-// only while an owner is FAILED, because SEALED is final.
-bool is_sealed_ledger_lost(const ClusterState& state, const proto::NodeRecord& owner) {
-  const auto has_lost_quorum = [&](const proto::WitnessSet& set) {
-    const auto witness_count = static_cast<std::size_t>(set.witnesses_size());
-    const auto restart_count = static_cast<std::size_t>(absl::c_count_if(
-        set.witnesses(),
-        [&](const proto::Witness& witness) { return has_witness_restarted(state, witness); }));
-    return restart_count > 0 && witness_count - restart_count < get_seal_quorum(witness_count);
-  };
-  return owner.state() == proto::OWNER_STATE_SEALED && has_lost_quorum(owner.witness_set()) &&
-         (owner.proposed_witness_set().generation() == 0 ||
-          has_lost_quorum(owner.proposed_witness_set()));
-}
-
 void fill_counter_source(const TunnelContext& context, const proto::Predecessor& predecessor,
                          proto::CounterSource& source) {
   const proto::WorkerId& worker = predecessor.worker();
@@ -62,8 +36,7 @@ void fill_counter_source(const TunnelContext& context, const proto::Predecessor&
     *source.mutable_incarnation() = node.incarnation();
     *source.mutable_live() = node.workers().at(static_cast<int>(worker.index()));
   } else if (owner_state == proto::OWNER_STATE_LOST ||
-             context.get_lineage() != context.placement->lineage() ||
-             is_sealed_ledger_lost(context.state, *context.state.nodes.find_record(owner))) {
+             context.get_lineage() != context.placement->lineage()) {
     // Once the lineage is lost, no record is of use, so the target awaits no seal quorum.
     source.set_is_lost(true);
   } else {

@@ -124,39 +124,18 @@ TEST_F(TunnelPlacementTest, FailoverNamesTheWitnessesAndDoesNotWaitForTheStoredS
                           ::testing::Property(&proto::WitnessSet::generation, 22)));
 }
 
-// After a crash of the whole cluster, a stored seal outlives the witnesses that held the ledger.
-TEST_F(TunnelPlacementTest, FailoverStopsWaitingOnceRestartsLeaveASealedOwnerNoSealQuorum) {
+TEST_F(TunnelPlacementTest, FailoverStopsWaitingOnceASealedLedgerIsLost) {
   create_tunnels(1);
-  nodes[0].is_paused = true;
   nodes[0].is_seal_delayed = true;
-  proto::NodeRecord owner = *state.nodes.find_record(get_worker(0).owner);
-  owner.set_state(proto::OWNER_STATE_SEALED);
-  owner.mutable_witness_set()->set_generation(1);
-  for (std::uint64_t index = 0; index < 3; ++index) {
-    proto::Witness& witness = *owner.mutable_witness_set()->add_witnesses();
-    witness.set_name(fmt::format("witness-{}", index));
-    witness.mutable_incarnation()->set_low(100 + index);
-  }
-  put_record(state.nodes, get_worker(0).owner, owner);
-  const auto admit_witness = [&](int index, bool has_restarted) {
-    const proto::Witness& witness = owner.witness_set().witnesses(index);
-    proto::NodeRecord record;
-    record.set_state(proto::OWNER_STATE_JOINING);
-    record.mutable_node()->set_name(witness.name());
-    *record.mutable_node()->mutable_incarnation() = witness.incarnation();
-    if (has_restarted) record.mutable_node()->mutable_incarnation()->set_high(1);
-    put_record(state.nodes, OwnerId{2, witness.incarnation().low()}, record);
-  };
-
-  // witness-1 has rejoined with its ledgers, and witness-2 may only be paused.
-  admit_witness(0, /*has_restarted=*/true);
-  admit_witness(1, /*has_restarted=*/false);
+  fail_node(0);
+  seal_node(0);
   loop.run_for(3s);
   ASSERT_TRUE(nodes[1].tunnels[1].command.predecessors().at(0).has_witnesses());
   ASSERT_FALSE(is_active_on(1, 1));
 
-  admit_witness(2, /*has_restarted=*/true);
-  loop.run_for(2s);
+  set_owner_state(0, proto::OWNER_STATE_LOST);
+  loop.run_for(100ms);
+
   EXPECT_TRUE(nodes[1].tunnels[1].command.predecessors().at(0).is_lost());
   EXPECT_TRUE(is_active_on(1, 1));
 }

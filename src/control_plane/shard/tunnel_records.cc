@@ -68,10 +68,14 @@ Epoch TunnelRecords::get_epoch() const {
   return placement != nullptr ? placement->epoch() : get_first_epoch(tunnel.create_revision);
 }
 
+// A standby may have taken over before the ledger was lost, so only its status can end its lineage.
 TenureId TunnelRecords::get_lineage() const {
+  const auto& predecessors = placement->predecessors();
   const bool is_lost =
-      !placement->predecessors().empty() &&
-      get_owner_state(state, placement->predecessors(0).worker()) == proto::OWNER_STATE_LOST;
+      !implied_acquire && !predecessors.empty() &&
+      std::all_of(predecessors.begin(), predecessors.end(), [this](const auto& predecessor) {
+        return get_owner_state(state, predecessor.worker()) == proto::OWNER_STATE_LOST;
+      });
   return is_lost ? make_tenure_id(to_worker_id(placement->worker()), index, placement->epoch())
                  : placement->lineage();
 }

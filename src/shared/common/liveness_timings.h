@@ -55,10 +55,9 @@ struct LivenessTimings {
   Duration max_hold_down = 1min;
   Duration hold_down_reset_time = 20 * failure_timeout;
 
-  // A silent witness may only be paused. Giving up on it renegotiates every child SA of the owner.
-  Duration seal_timeout = 30 * failure_timeout;
-  // After a crash of the whole cluster, a witness that has not returned is hardly just paused.
-  Duration seal_timeout_after_restart = 5 * failure_timeout;
+  // Ends a claim or a request to a rival that gets no answer, although the controllers hear the
+  // processes that it asks. If they do not, they report the loss much sooner.
+  Duration claim_timeout = 30 * failure_timeout;
 
   // The silence after which a front end kills a sibling, which cannot be undone.
   Duration watchdog_timeout = 4 * failure_timeout;
