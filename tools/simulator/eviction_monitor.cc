@@ -24,6 +24,17 @@ EvictionMonitor::EvictionMonitor(Cluster& cluster, std::vector<Processes> permit
                     state.frontends.add_listener(handle_frontend)};
 }
 
+bool EvictionMonitor::is_out_of_service(const Process& node) const {
+  if (is_evicted(node)) return true;
+  const ClusterState& state = cluster_.store.get_state();
+  const proto::NodeSettingsRecord* settings = state.node_settings.find_record(node.get_name());
+  return settings != nullptr && settings->is_lossy() &&
+         std::ranges::none_of(state.placements.get_entries(), [&](const auto& entry) {
+           const proto::PlacementRecord& placement = entry.second.record;
+           return cluster_.find_node(placement.worker()) == &node || !placement.is_active();
+         });
+}
+
 void EvictionMonitor::record_change(const std::string& name, bool was_member, bool is_member) {
   if (is_member) evicted_names_.erase(name);
   if (is_member || !was_member) return;

@@ -15,6 +15,8 @@ class EvictionMonitor {
   [[nodiscard]] bool is_evicted(const Process& process) const {
     return evicted_names_.contains(process.get_name());
   }
+  // Returns whether node is evicted, or is drained for loss and no placement names it.
+  [[nodiscard]] bool is_out_of_service(const Process& node) const;
 
  private:
   void record_change(const std::string& name, bool was_member, bool is_member);

@@ -1,6 +1,7 @@
 // Links on the internal network lose datagrams.
 #include <gtest/gtest.h>
 
+#include "simulator/availability_monitor.h"
 #include "simulator/eviction_monitor.h"
 #include "simulator/simulation.h"
 
@@ -34,7 +35,7 @@ LinkFault make_frontend_link_fault(const Cluster& cluster, const Processes& node
 }
 
 // process loses 30% in one direction. Datagrams that are sent together are lost together.
-// Returns whether process is evicted within 5 s, and expects no other eviction.
+// Returns whether process is out of service within 5 s, and expects no other eviction.
 bool run_with_lossy_link(Simulation& simulation, Process& process, bool loses_input) {
   Cluster& cluster = simulation.cluster;
   create_tunnels(simulation);
@@ -50,10 +51,10 @@ bool run_with_lossy_link(Simulation& simulation, Process& process, bool loses_in
   }
 
   EXPECT_EQ(cluster.trace.get_result().violation, "");
-  return evictions.is_evicted(process);
+  return evictions.is_out_of_service(process);
 }
 
-void expect_sole_eviction(Simulation& simulation, Process& process, bool loses_input) {
+void expect_sole_removal(Simulation& simulation, Process& process, bool loses_input) {
   EXPECT_TRUE(run_with_lossy_link(simulation, process, loses_input));
 }
 
@@ -63,23 +64,23 @@ bool run_with_background_loss(std::uint64_t seed) {
   Cluster& cluster = simulation.cluster;
   const Task end_fault = cluster.network.add_fault(make_frontend_link_fault(
       cluster, {&cluster.nodes[1], &cluster.nodes[2], &cluster.nodes[3]}, 0.06));
-  const bool is_evicted = run_with_lossy_link(simulation, cluster.nodes[0], /*loses_input=*/false);
+  const bool is_removed = run_with_lossy_link(simulation, cluster.nodes[0], /*loses_input=*/false);
   end_fault();
-  return is_evicted;
+  return is_removed;
 }
 
 using LossyLinkTest = testing::TestWithParam<int>;
 
 TEST_P(LossyLinkTest, OnlyTheFrontendIsEvicted) {
   Simulation simulation({.seed = static_cast<std::uint64_t>(GetParam())});
-  expect_sole_eviction(simulation, simulation.cluster.frontends[1],
-                       /*loses_input=*/GetParam() % 4 == 3);
+  expect_sole_removal(simulation, simulation.cluster.frontends[1],
+                      /*loses_input=*/GetParam() % 4 == 3);
 }
 
-TEST_P(LossyLinkTest, OnlyTheNodeIsEvicted) {
+TEST_P(LossyLinkTest, OnlyTheNodeLeavesTheService) {
   Simulation simulation({.seed = static_cast<std::uint64_t>(GetParam())});
-  expect_sole_eviction(simulation, simulation.cluster.nodes[0],
-                       /*loses_input=*/GetParam() % 4 != 3);
+  expect_sole_removal(simulation, simulation.cluster.nodes[0],
+                      /*loses_input=*/GetParam() % 4 != 3);
 }
 
 TEST_P(LossyLinkTest, SlightLossOfAFrontendEvictsNoNode) {
@@ -96,25 +97,89 @@ TEST_P(LossyLinkTest, SlightLossOfAFrontendEvictsNoNode) {
   EXPECT_EQ(cluster.trace.get_result().violation, "");
 }
 
-TEST_P(LossyLinkTest, NodeIsEvictedInTimeBesideBackgroundLoss) {
+TEST_P(LossyLinkTest, NodeIsDrainedInTimeBesideBackgroundLoss) {
   EXPECT_TRUE(run_with_background_loss(static_cast<std::uint64_t>(10 + GetParam())));
 }
 
-// Not strict, because any change of the code can change what this seed does.
-TEST(BackgroundLossTest, KnownIssueEvictionCanTakeOverFiveSeconds) {
-  if (!run_with_background_loss(510)) GTEST_SKIP() << "expected failure: no eviction within 5 s";
+TEST_P(LossyLinkTest, LightLossDrainsTheNodeUntilItEnds) {
+  Simulation simulation({.seed = static_cast<std::uint64_t>(GetParam())});
+  Cluster& cluster = simulation.cluster;
+  Process& node = cluster.nodes[0];
+  create_tunnels(simulation);
+  const AvailabilityMonitor availability(cluster, simulation.fleet);
+  const EvictionMonitor evictions(cluster, {});
+
+  const Task end_fault =
+      cluster.network.add_fault(make_frontend_link_fault(cluster, {&node}, 0.08));
+  simulation.run_for(20s);
+  EXPECT_TRUE(evictions.is_out_of_service(node));
+  end_fault();
+  simulation.run_for(7s);
+
+  EXPECT_TRUE(cluster.store.get_state().node_settings.get_entries().empty());
+  EXPECT_EQ(cluster.trace.get_result().violation, "");
+}
+
+TEST_P(LossyLinkTest, LossOfEveryLinkAndARestartOfHalfTheNodesEvictNobodyElse) {
+  Simulation simulation(
+      {.seed = static_cast<std::uint64_t>(GetParam()), .node_count = 6, .domain_count = 6});
+  Cluster& cluster = simulation.cluster;
+  create_tunnels(simulation);
+  const Processes restarted{&cluster.nodes[0], &cluster.nodes[1], &cluster.nodes[2]};
+  const EvictionMonitor evictions(cluster, {restarted});
+
+  const Task end_fault = cluster.network.add_fault(
+      make_frontend_link_fault(cluster, list_processes(cluster.nodes), 0.15));
+  simulation.run_for(6s);
+  end_fault();
+  for (Process* node : restarted) {
+    crash_processes(cluster, {node})();
+    simulation.run_for(700ms);
+  }
+  simulation.run_for(8s);
+
+  EXPECT_TRUE(cluster.store.get_state().node_settings.get_entries().empty());
+  EXPECT_EQ(cluster.trace.get_result().violation, "");
+}
+
+TEST_P(LossyLinkTest, FrontendWithoutControllersWithdrawsWithoutALoss) {
+  Simulation simulation({.seed = static_cast<std::uint64_t>(GetParam())});
+  Cluster& cluster = simulation.cluster;
+  Process& frontend = cluster.frontends[1];
+  create_tunnels(simulation);
+  simulation.run_for(5s);  // Until then, a new controller excuses every silence.
+  const checker::Findings& findings = simulation.fleet.get_findings();
+  const auto count_losses = [&] {
+    return findings.fault_losses.count + findings.other_losses.count + findings.move_losses.count +
+           findings.exempt_loss_count;
+  };
+  const std::uint64_t loss_count = count_losses();
+  const EvictionMonitor evictions(cluster, {{&frontend}});
+
+  const Task end_fault = add_two_way_fault(
+      cluster.network, {.sources = {frontend.get_address()},
+                        .destinations = collect_addresses(list_processes(cluster.controllers)),
+                        .loss_ratio = 1});
+  simulation.run_for(4s);
+  EXPECT_TRUE(evictions.is_evicted(frontend));
+  end_fault();
+  simulation.run_for(checker::loss_timeout + 3s);
+
+  EXPECT_FALSE(evictions.is_evicted(frontend));
+  EXPECT_EQ(count_losses(), loss_count);
 }
 
 // A policer drops a flood's excess without any delay, on the link of whichever node has the tunnel.
-TEST(PolicedLinkTest, KnownIssueFloodEvictsNodesInTurn) {
+TEST(PolicedLinkTest, FloodMovesOnceAndEvictsNobody) {
   Simulation simulation({.seed = 1});
   Cluster& cluster = simulation.cluster;
   create_tunnels(simulation);
   const auto& placements = cluster.store.get_state().placements;
   const TunnelIndex flooded_index = placements.get_entries().begin()->first;
   std::set<const Process*> flooded_nodes;
+  const EvictionMonitor evictions(cluster, {});
 
-  for (Duration time{}; time < 15s; time += 100ms) {
+  for (Duration time{}; time < 40s; time += 100ms) {
     Process* node = cluster.find_node(placements.find_record(flooded_index)->worker());
     ASSERT_NE(node, nullptr);
     flooded_nodes.insert(node);
@@ -126,9 +191,8 @@ TEST(PolicedLinkTest, KnownIssueFloodEvictsNodesInTurn) {
   }
 
   ASSERT_EQ(cluster.trace.get_result().violation, "");
-  // One failover may be needed to show that the loss follows the tunnel.
-  if (flooded_nodes.size() > 2)
-    GTEST_SKIP() << "expected failure: the tunnel ran on " << flooded_nodes.size() << " nodes";
+  // One move is needed to show that the loss follows the tunnel.
+  EXPECT_LE(flooded_nodes.size(), 2U);
 }
 
 TEST(TwoLossyLinksTest, RepairedNodeReturnsWhileTheOtherLinkIsLossy) {
@@ -141,17 +205,18 @@ TEST(TwoLossyLinksTest, RepairedNodeReturnsWhileTheOtherLinkIsLossy) {
   const auto add_loss = [&](Process& node) {
     Task end_fault = cluster.network.add_fault(make_frontend_link_fault(cluster, {&node}, 0.3));
     simulation.run_for(6s);
-    EXPECT_TRUE(evictions.is_evicted(node));
+    EXPECT_TRUE(evictions.is_out_of_service(node));
     return end_fault;
   };
   const Task end_first_fault = add_loss(lossy_node);
+  simulation.run_for(4s);  // The first is measured again before the second may be drained.
   const Task end_second_fault = add_loss(repaired_node);
 
   end_second_fault();
   simulation.run_for(10s);
 
-  EXPECT_FALSE(evictions.is_evicted(repaired_node));
-  EXPECT_TRUE(evictions.is_evicted(lossy_node));
+  EXPECT_FALSE(evictions.is_out_of_service(repaired_node));
+  EXPECT_TRUE(evictions.is_out_of_service(lossy_node));
   EXPECT_EQ(cluster.trace.get_result().violation, "");
   end_first_fault();
 }
@@ -167,9 +232,9 @@ class LossyDomainTest : public testing::TestWithParam<int> {
   void add_loss(double loss_ratio) {
     end_fault_ = cluster_.network.add_fault(make_frontend_link_fault(cluster_, nodes_, loss_ratio));
   }
-  [[nodiscard]] std::ptrdiff_t count_evicted_nodes() const {
-    return std::ranges::count_if(nodes_,
-                                 [&](const Process* node) { return evictions_.is_evicted(*node); });
+  [[nodiscard]] std::ptrdiff_t count_idle_nodes() const {
+    return std::ranges::count_if(
+        nodes_, [&](const Process* node) { return evictions_.is_out_of_service(*node); });
   }
 
   Simulation simulation_{
@@ -180,40 +245,23 @@ class LossyDomainTest : public testing::TestWithParam<int> {
   Task end_fault_;
 };
 
-TEST_P(LossyDomainTest, HeavyLossEvictsOnlyItsNodes) {
+TEST_P(LossyDomainTest, HeavyLossDrainsItsNodesAndEvictsNoOtherMember) {
   add_loss(0.3);
   simulation_.run_for(8s);
 
-  EXPECT_EQ(count_evicted_nodes(), 3);
+  EXPECT_EQ(count_idle_nodes(), 3);
   EXPECT_EQ(cluster_.trace.get_result().violation, "");
 }
 
-TEST_P(LossyDomainTest, LossNearTheThresholdEvictsNoFrontendFirst) {
+TEST_P(LossyDomainTest, LastingLossEvictsNoFrontend) {
   add_loss(0.17);
-  simulation_.wait_until([&]() -> Expected<void> {
-    if (count_evicted_nodes() > 0) return {};
-    return make_error(ErrorCode::unavailable, "no node is evicted");
-  });
+  simulation_.run_for(20s);
 
+  EXPECT_EQ(count_idle_nodes(), 3);
   EXPECT_EQ(cluster_.trace.get_result().violation, "");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LossyDomainTest, testing::Range(1, 1 + seed_count));
-
-using LossyDomainRejoinTest = LossyDomainTest;
-
-// One seed in a hundred shows it, and which one depends on the source, so it need not fail.
-TEST_P(LossyDomainRejoinTest, KnownIssueFrontendIsEvictedWhileANodeRejoins) {
-  add_loss(0.17);
-  simulation_.run_for(20s);
-
-  const std::string violation = cluster_.trace.get_result().violation;
-  if (violation.find("after [node") != std::string::npos)
-    GTEST_SKIP() << "expected failure: " << violation;
-  EXPECT_EQ(violation, "");
-}
-
-INSTANTIATE_TEST_SUITE_P(Seeds, LossyDomainRejoinTest, testing::Values(1));
 
 }  // namespace
 }  // namespace ipsecgw::simulator

@@ -53,7 +53,8 @@ void isolate_controllers_during_drain(Simulation& simulation) {
   Sampler& sampler = cluster.sampler;
   cluster.trace.count_event("faults: controllers cut off");
   const AvailabilityMonitor availability(cluster, simulation.fleet);
-  const EvictionMonitor evictions(cluster, {});
+  // A front end that reconnects later than a sibling withdraws until then.
+  const EvictionMonitor evictions(cluster, {list_processes(cluster.frontends)});
   const std::string& node = sampler.sample_element(cluster.nodes).get_name();
   bool is_draining = false;
   simulation.fleet.apply_change(make_set_draining({node}, true), [&] { is_draining = true; });
@@ -114,8 +115,8 @@ void degrade_node(Simulation& simulation) {
   const AvailabilityMonitor availability(cluster, simulation.fleet);
   for (Duration time = degraded_node_timeout; time < fault_duration;
        time += AvailabilityMonitor::sample_interval) {
-    if (!evictions.is_evicted(node)) {
-      cluster.trace.report_violation("Eviction", "{} is a member after {:g} s of packet loss",
+    if (!evictions.is_out_of_service(node)) {
+      cluster.trace.report_violation("Eviction", "{} is in service after {:g} s of packet loss",
                                      node.get_name(), to_seconds(time));
     }
     simulation.run_for(AvailabilityMonitor::sample_interval);

@@ -166,7 +166,6 @@ void cut_all_links_without_controllers(Simulation& simulation) {
 
 void fail_node_with_revoked_copies(Simulation& simulation) {
   Cluster& cluster = simulation.cluster;
-  Sampler& sampler = cluster.sampler;
   cluster.trace.count_event("faults: node with revoked copies");
   const AvailabilityMonitor monitor(cluster, simulation.fleet);
   MemoryNetwork& network = cluster.network.get_control_network();

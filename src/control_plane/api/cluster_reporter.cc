@@ -151,6 +151,11 @@ Json ClusterReporter::describe_cluster(bool is_store_available,
   for (std::string& problem : edge_monitor_.list_problems()) {
     add_unready_reason(cluster, std::move(problem));
   }
+  for (const auto& [name, entry] : state_.node_settings.get_entries()) {
+    if (!entry.record.is_lossy()) continue;
+    add_unready_reason(
+        cluster, fmt::format("node {} is drained because its internal link loses packets", name));
+  }
   if (!store_diagnosis.cause.empty()) add_unready_reason(cluster, store_diagnosis.cause);
   for (std::string& loss : redundancy_.list_losses(cluster["controllers"].size())) {
     add_unready_reason(cluster, std::move(loss));

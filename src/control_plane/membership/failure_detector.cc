@@ -59,13 +59,12 @@ FailureDetector::FailureDetector(const ClusterState& state, const MemberReports&
       timings_(liveness_.get_timings()),
       hold_down_(liveness_) {}
 
-Evictions FailureDetector::select_evictions() {
+Evictions FailureDetector::select_evictions(const std::set<IncarnationId>& lossy_frontends) {
   hold_down_.remove_expired_entries();
   Snapshot snapshot(state_, reports_);
   mark_degraded_domains(snapshot);
   snapshot.reachability = find_connected_set(snapshot);
   record_report_times(snapshot);
-  extend_reconnection_windows(snapshot);
   extend_hold_downs(snapshot);
 
   Evictions evictions;
@@ -77,6 +76,7 @@ Evictions FailureDetector::select_evictions() {
       add_eviction(snapshot, index, evictions);
     }
   }
+  exclude_lossy_frontends(snapshot, lossy_frontends, evictions);
   return evictions;
 }
 
@@ -123,13 +123,25 @@ void FailureDetector::record_report_times(const Snapshot& snapshot) {
   }
 }
 
-void FailureDetector::extend_reconnection_windows(const Snapshot& snapshot) {
-  for (std::size_t index = 0; index < snapshot.vertices.size(); ++index) {
-    const MemberGraph::Vertex& vertex = snapshot.vertices[index];
-    if (vertex.role == Role::frontend && snapshot.is_silent(index) &&
-        !snapshot.has_connected_frontend(vertex.frontend_group)) {
-      reconnection_window_.extend_window(snapshot.identities[index].incarnation);
+void FailureDetector::exclude_lossy_frontends(const Snapshot& snapshot,
+                                              const std::set<IncarnationId>& frontends,
+                                              Evictions& evictions) {
+  for (const IncarnationId& frontend : frontends) {
+    const auto member = snapshot.indexes_by_incarnation.find(frontend);
+    if (member == snapshot.indexes_by_incarnation.end()) {
+      hold_down_.extend_hold_down(frontend, timings_.settle_time);
+      continue;
     }
+    const auto can_replace = [&](const auto& entry) {
+      const auto& [incarnation, index] = entry;
+      return snapshot.is_connected(index) && !frontends.contains(incarnation) &&
+             snapshot.vertices[index].frontend_group ==
+                 snapshot.vertices[member->second].frontend_group;
+    };
+    if (std::ranges::none_of(snapshot.indexes_by_incarnation, can_replace)) continue;
+    hold_down_.record_eviction(frontend, snapshot.identities[member->second].join_revision,
+                               timings_.min_hold_down);
+    evictions.frontends.emplace(frontend, "its links to most nodes lose packets");
   }
 }
 
@@ -246,9 +258,7 @@ bool FailureDetector::is_eviction_useful(const Snapshot& snapshot, std::size_t i
   const MemberGraph::Vertex& vertex = snapshot.vertices[index];
   if (vertex.role == Role::frontend) {
     if (snapshot.has_connected_frontend(vertex.frontend_group)) {
-      if (snapshot.is_silent(index)) {
-        return !reconnection_window_.is_open(snapshot.identities[index].incarnation);
-      }
+      if (snapshot.is_silent(index)) return true;
       // After a fault of the whole group, its front ends withdraw their reports at different times.
       return std::ranges::any_of(snapshot.indexes_by_incarnation, [&](const auto& entry) {
         const auto& [incarnation, other] = entry;

@@ -7,11 +7,11 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "control_plane/membership/hold_down.h"
 #include "control_plane/membership/member_graph.h"
-#include "control_plane/membership/reconnection_window.h"
 
 namespace ipsecgw {
 
@@ -27,7 +27,8 @@ class FailureDetector {
   FailureDetector(const ClusterState& state, const MemberReports& reports);
 
   // Also updates get_hold_down(). Call it at least once per heartbeat_interval.
-  [[nodiscard]] Evictions select_evictions();
+  // Each of lossy_frontends is out for as long as its group has another front end.
+  [[nodiscard]] Evictions select_evictions(const std::set<IncarnationId>& lossy_frontends);
   [[nodiscard]] const HoldDown& get_hold_down() const { return hold_down_; }
 
  private:
@@ -36,7 +37,8 @@ class FailureDetector {
 
   void mark_degraded_domains(MemberGraph& graph);
   void record_report_times(const Snapshot& snapshot);
-  void extend_reconnection_windows(const Snapshot& snapshot);
+  void exclude_lossy_frontends(const Snapshot& snapshot, const std::set<IncarnationId>& frontends,
+                               Evictions& evictions);
   void extend_hold_downs(const Snapshot& snapshot);
   void add_eviction(const Snapshot& snapshot, std::size_t index, Evictions& evictions);
 
@@ -51,7 +53,6 @@ class FailureDetector {
   const LivenessMonitor& liveness_;
   const LivenessTimings& timings_;
   HoldDown hold_down_;
-  ReconnectionWindow reconnection_window_{state_, reports_};
   // Times are those of liveness_.
   std::map<Report, Duration> report_start_times_;
   std::map<IncarnationId, Duration> cut_off_times_;  // The latest of each observer.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control_plane/membership/frontend_registry.h"
+#include "control_plane/membership/loss_judge.h"
 #include "control_plane/membership/node_registry.h"
 #include "shared/common/log.h"
 
@@ -49,6 +50,7 @@ class Membership::Implementation {
                [this] { schedule_reconciliation(); }),
         frontends_(context, std::move(lease), reports_, failure_detector_.get_hold_down(),
                    [this] { schedule_reconciliation(); }),
+        loss_judge_(context.state, reports_, nodes_.get_references()),
         periodic_timer_(loop_) {
     const ClusterState& state = context.state;
     const auto on_change = [this](const auto&...) { schedule_reconciliation(); };
@@ -60,9 +62,13 @@ class Membership::Implementation {
       reports_.nodes.remove_expired_reports();
       reports_.frontends.remove_expired_reports();
       reports_.tie_breakers.remove_expired_reports();
+      reports_.liveness.advance_time(loop_.get_time());
+      loss_judge_.update_verdicts();
       reconcile_members();
     });
   }
+
+  [[nodiscard]] const LossJudge& get_loss_judge() const { return loss_judge_; }
 
   void handle_message(const Member& sender, const proto::ControlMessage& message) {
     if (message.has_node_status()) {
@@ -97,7 +103,8 @@ class Membership::Implementation {
 
   void reconcile_members() {
     reports_.liveness.advance_time(loop_.get_time());
-    const Evictions evictions = failure_detector_.select_evictions();
+    const Evictions evictions =
+        failure_detector_.select_evictions(loss_judge_.get_lossy_frontends());
     nodes_.reconcile_nodes(evictions);
     frontends_.reconcile_frontends(evictions);
   }
@@ -108,6 +115,7 @@ class Membership::Implementation {
   FailureDetector failure_detector_;
   NodeRegistry nodes_;
   FrontendRegistry frontends_;
+  LossJudge loss_judge_;
   std::vector<Subscription> subscriptions_;
   Timer periodic_timer_;
   bool is_reconciliation_scheduled_ = false;
@@ -122,6 +130,10 @@ Membership::~Membership() = default;
 
 void Membership::handle_message(const Member& sender, const proto::ControlMessage& message) {
   implementation_->handle_message(sender, message);
+}
+
+std::set<std::string> Membership::list_lossy_nodes() const {
+  return implementation_->get_loss_judge().list_lossy_nodes();
 }
 
 bool is_in_any_witness_set(const ClusterState& state, const std::string& node_name) {

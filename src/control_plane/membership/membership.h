@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 
 #include "control_plane/store/controller_context.h"
@@ -19,6 +20,9 @@ class Membership {
 
   // Handles NodeStatus, FrontendStatus and SealResponse, and ignores other kinds.
   void handle_message(const Member& sender, const proto::ControlMessage& message);
+
+  // Returns the names of the nodes that should be drained because their links lose packets.
+  [[nodiscard]] std::set<std::string> list_lossy_nodes() const;
 
  private:
   class Implementation;

@@ -29,6 +29,8 @@ class NodeRegistry {
 
   void handle_seal_response(const IncarnationId& witness, const proto::SealResponse& response);
 
+  [[nodiscard]] const OwnerReferences& get_references() const { return references_; }
+
  private:
   void evict_owners(const Evictions& evictions, const OwnersByName& live_owners);
   void seal_ledgers(const OwnersByName& live_owners);

@@ -1,15 +1,20 @@
 #include "control_plane/scheduler/admin_service.h"
 
+#include <fmt/ranges.h>
+
 #include "control_plane/scheduler/admission.h"
 #include "control_plane/scheduler/member_roster.h"
 #include "control_plane/scheduler/share_balancer.h"
 #include "control_plane/scheduler/share_fallbacks.h"
 #include "shared/capacity/share_interval.h"
+#include "shared/common/log.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
 namespace {
 
+// Each attempt holds every other change while it plans.
+constexpr Duration lossy_drain_retry_delay = 10s;
 // Bounds the backlog while the store is slow or down.
 constexpr std::size_t max_unstored_request_count = 4096;
 // How long a request waits for a new node or a retired VNI. It must end before
@@ -230,6 +235,48 @@ void AdminService::evaluate_pool() {
   plan_drain(surplus_names, CapacityCheck::enforce_with_load,
              [this, surplus_names](const Expected<void>& plan) {
                autoscaler_->finish_scale_in(surplus_names, plan.has_value());
+             });
+}
+
+void AdminService::drain_lossy_nodes(const std::set<std::string>& names) {
+  if (!is_loaded_ || drain_planner_) return;
+  const auto is_settled = [this](const std::string& name) {
+    return !commits_.has_queued_write(state_.node_settings.get_condition(name).key);
+  };
+  for (const auto& [name, entry] : state_.node_settings.get_entries()) {
+    if (!entry.record.is_lossy() || names.contains(name) || !is_settled(name)) continue;
+    log_info("node {node} returns to service: its links no longer lose more than the others", name);
+    proto::SetDrainingRequest request;
+    request.add_nodes(name);
+    if (Expected<Change> change = undrain_nodes(request))
+      commits_.enqueue_change(std::move(*change));
+  }
+  std::set<std::string> new_names;
+  for (const std::string& name : names) {
+    if (state_.node_settings.find_entry(name) == nullptr && is_settled(name) &&
+        new_names.size() < max_drain_node_count) {
+      new_names.insert(name);
+    }
+  }
+  if (new_names.empty() || loop_.get_time() < next_lossy_drain_time_) return;
+  plan_drain(new_names, CapacityCheck::enforce_without_reserve,
+             [=, this](const Expected<void>& plan) {
+               if (!plan) {
+                 log_warning("the links of {nodes} lose packets, but {cause}",
+                             fmt::format("{}", fmt::join(new_names, ", ")), plan.error().message);
+                 next_lossy_drain_time_ = loop_.get_time() + lossy_drain_retry_delay;
+                 if (autoscaler_) autoscaler_->request_growth(new_names.size());
+                 return;
+               }
+               proto::NodeSettingsRecord settings;
+               settings.set_is_draining(true);
+               settings.set_is_lossy(true);
+               Change change;
+               for (const std::string& name : new_names) {
+                 log_warning("draining node {node}: its links lose packets", name);
+                 state_.node_settings.add_put(change.transaction, name, settings);
+               }
+               commits_.enqueue_change(std::move(change));
              });
 }
 

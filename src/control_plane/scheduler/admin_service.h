@@ -39,6 +39,9 @@ class AdminService {
   void handle_request(const IncarnationId& sender, const proto::AdminRequest& request);
   void handle_node_status(const proto::NodeStatus& status);
   void handle_frontend_status(const proto::FrontendStatus& status);
+  // Drains names, if the other nodes and the failure reserve have room, and returns to service each
+  // node that an earlier call has drained and this one omits. Call it periodically.
+  void drain_lossy_nodes(const std::set<std::string>& names);
   void handle_load(const proto::NodeLoad& summary);
   void handle_demand(const proto::NodeDemand& demand) { share_publisher_.handle_demand(demand); }
 
@@ -109,6 +112,7 @@ class AdminService {
   IncrementalJob load_job_;
   bool is_loaded_ = false;
   std::optional<DrainPlanner> drain_planner_;
+  TimePoint next_lossy_drain_time_;
   LoadTracker load_tracker_;
   Rebalancer rebalancer_;
   FailbackPlanner failback_planner_;

@@ -8,6 +8,7 @@
 #include "control_plane/scheduler/traffic_collector.h"
 #include "control_plane/scheduler/transfer_recorder.h"
 #include "control_plane/scheduler/usage_trimmer.h"
+#include "shared/common/liveness_timings.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -24,7 +25,12 @@ struct Scheduler::Components {
         load_publisher(context, lease),
         free_capacity_publisher(context, lease, admin_service.get_reservations()),
         member_roster(context, lease),
-        transfer_recorder(context, lease) {}
+        transfer_recorder(context, lease),
+        loss_timer(context.loop) {
+    loss_timer.start_periodic(LivenessTimings(failure_timeout).heartbeat_interval, [this] {
+      admin_service.drain_lossy_nodes(membership.list_lossy_nodes());
+    });
+  }
 
   AdminService admin_service;
   Membership membership;
@@ -35,6 +41,7 @@ struct Scheduler::Components {
   FreeCapacityPublisher free_capacity_publisher;
   MemberRoster member_roster;
   TransferRecorder transfer_recorder;
+  Timer loss_timer;
 };
 
 Scheduler::Scheduler(ControllerContext& context, const Lease& lease, Duration failure_timeout,

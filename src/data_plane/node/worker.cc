@@ -41,7 +41,7 @@ Worker::Worker(const WorkerContext& context, const proto::NodeDirective& directi
       packets_(tunnels_, ledger_, *output_, enforcer_, counters_, context.options),
       reporter_(id_, tunnels_, {ledger_, *output_}, PathMtuProber(*output_)),
       transfers_(id_, tunnels_, packets_, ledger_, channel_, reporter_, counters_,
-                 LivenessTimings(context.options.ledger.failure_timeout).claim_timeout) {
+                 LivenessTimings(context.options.ledger.failure_timeout).seal_timeout) {
   handle_directive(directive, current_time);
 }
 

@@ -94,7 +94,7 @@ class Worker {
   void handle_barrier(const OutputBarrier& barrier, TimePoint current_time);
   // A worker that delivers nothing answers no probe, so that the front ends report it.
   [[nodiscard]] bool can_deliver() const {
-    return ledger_.has_quorum() && output_->is_operational();
+    return ledger_.has_quorum() && !ledger_.is_stalled() && output_->is_operational();
   }
   void handle_control_record(const ReceivedRecord& record, TimePoint current_time);
   void handle_mtu_probe_reply(ByteSpan spi);

@@ -12,13 +12,6 @@ namespace {
 // Leaves half of a poll for failures.
 constexpr int max_suspects_per_poll = max_failover_message_size / 2 / 22;
 
-template <typename Sets>
-std::uint64_t get_latest_generation(const Sets& sets) {
-  std::uint64_t generation = 0;
-  for (const proto::WitnessSet& set : sets) generation = std::max(generation, set.generation());
-  return generation;
-}
-
 }  // namespace
 
 void FailurePoller::remove_node(const OwnerId& owner) {

@@ -50,11 +50,12 @@ TimePoint Forwarder::finish_iteration(TimePoint current_time) {
   port_.flush_segments();
 
   if (current_time >= next_status_time_ ||
-      reported_silent_owners_ != node_links_.get_unreachable_owners()) {
+      reported_silent_owners_ != node_links_.get_silent_owners()) {
     next_status_time_ = current_time + timings_.heartbeat_interval;
-    reported_silent_owners_ = node_links_.get_unreachable_owners();
+    reported_silent_owners_ = node_links_.get_silent_owners();
     events_.silent_owners = reported_silent_owners_;
     events_.failed_owners = table_.list_unconfirmed_failures();
+    events_.link_losses = node_links_.list_link_losses();
     events_.edge_input = std::exchange(edge_input_, {});
     events_.node_count = node_links_.count_expected_nodes(table_);
     events_.responsive_node_count = is_member_ ? node_links_.count_responsive_nodes() : 0;

@@ -23,6 +23,7 @@ struct ForwarderEvents {
   std::optional<std::set<OwnerId>> silent_owners;
   // Set together with silent_owners.
   std::vector<OwnerId> failed_owners;  // As in SteeringSubscription.
+  std::vector<proto::LinkLoss> link_losses;
   EdgeInput edge_input;
   TrafficCount received_count;
   std::size_t node_count = 0;

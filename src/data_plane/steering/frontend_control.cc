@@ -58,7 +58,7 @@ void FrontendControl::handle_message(const Member& sender, const proto::ControlM
 
 void FrontendControl::handle_events(ForwarderEvents events) {
   if (events.silent_owners) {
-    send_status(*events.silent_owners, events.received_count);
+    send_status(events);
     has_unresponsive_node_ = events.responsive_node_count < events.node_count;
     subscription_.clear_failed_owners();
     for (const OwnerId& owner : events.failed_owners) {
@@ -187,8 +187,7 @@ void FrontendControl::send_subscription(bool is_periodic) {
   }
 }
 
-void FrontendControl::send_status(const std::set<OwnerId>& silent_owners,
-                                  const TrafficCount& received_count) {
+void FrontendControl::send_status(const ForwarderEvents& events) {
   proto::ControlMessage message;
   proto::FrontendStatus& status = *message.mutable_frontend_status();
   *status.mutable_frontend() = frontend_;
@@ -196,9 +195,10 @@ void FrontendControl::send_status(const std::set<OwnerId>& silent_owners,
   status.set_is_unready(loop_.get_time() < unready_end_time_);
   for (const auto& [vni, uid] : vni_history_.get_contested_networks())
     (*status.mutable_contested_networks())[vni] = uid;
-  status.set_steered_packet_count(received_count.packet_count);
-  status.set_steered_byte_count(received_count.byte_count);
-  for (const OwnerId& owner : silent_owners) *status.add_silent_owners() = to_proto(owner);
+  status.set_steered_packet_count(events.received_count.packet_count);
+  status.set_steered_byte_count(events.received_count.byte_count);
+  status.mutable_link_losses()->Add(events.link_losses.begin(), events.link_losses.end());
+  for (const OwnerId& owner : *events.silent_owners) *status.add_silent_owners() = to_proto(owner);
   transport_.send_to_controllers(message);
 }
 

@@ -54,7 +54,7 @@ class FrontendControl final : private SiblingRecovery::Listener {
   void select_publisher();
   void renew_subscription();
   void send_subscription(bool is_periodic);
-  void send_status(const std::set<OwnerId>& silent_owners, const TrafficCount& received_count);
+  void send_status(const ForwarderEvents& events);
   void relay_ike_datagrams(std::vector<proto::IkeDatagram> datagrams);
   [[nodiscard]] IncarnationId get_publisher() const;
 

@@ -5,23 +5,14 @@
 namespace ipsecgw {
 namespace {
 
-// A lost probe adds loss_score and an echo subtracts one. A link is lossy from lossy_score until
-// the sum is zero again. See journal/eviction-rule.md for the error rates.
-constexpr int loss_score = 5;
+// A lost probe adds loss_score and an echo subtracts one, so the sum rises above a loss of 2%. See
+// journal/draining-for-loss.md for the error rates.
+constexpr int loss_score = 49;
 constexpr int suspicion_score = 20;
-constexpr int lossy_score = 60;
-constexpr int max_score = 2 * lossy_score;
-// The same for the second sum, which has_heavy_loss() tests.
-constexpr int heavy_loss_score = 4;
-constexpr int max_heavy_score = 80;
-constexpr std::size_t recent_probe_count = 64;
-// has_excess_loss() needs excess_loss_factor times the expected losses, plus excess_loss_margin.
-// That is over four standard deviations. See journal/bugs/background-loss-delayed-eviction.md.
-constexpr double excess_loss_factor = 1.5;
-constexpr double excess_loss_margin = 19;
+constexpr int lossy_score = 400;
 // Also the most losses that one echo can reveal, so that a single interruption is no lasting loss.
 constexpr std::uint64_t max_large_probe_count = 3;
-// Loss behind a queue is overload, which an eviction would pass on to the other members.
+// Loss behind a queue is overload, which a drain would pass on to the other members.
 constexpr Duration max_queue_delay = 5ms;
 
 }  // namespace
@@ -60,10 +51,15 @@ void LossDetector::handle_echo(const Probe& probe, TimePoint current_time) {
   if (loss_count > 0 && !is_measuring()) suspect_loss();
   for (int count = 0; count < loss_count; ++count) record_outcome(/*is_lost=*/true);
   record_outcome(/*is_lost=*/false);
-  score_ = std::clamp(score_ + loss_score * loss_count - 1, 0, max_score);
-  heavy_score_ = std::clamp(heavy_score_ + heavy_loss_score * loss_count - 1, 0, max_heavy_score);
-  is_lossy_ = score_ >= lossy_score || (is_lossy_ && score_ > 0);
-  if (!is_measuring()) sample_size_ = 0;
+  score_ = std::clamp(score_ + loss_score * loss_count - 1, 0, lossy_score);
+  if (score_ == lossy_score) is_lossy_ = true;
+  if (is_lossy_ && loss_history_.none()) {
+    is_lossy_ = false;
+    score_ = 0;
+  }
+  if (is_measuring()) return;
+  loss_history_.reset();
+  sample_size_ = 0;
 }
 
 void LossDetector::record_outcome(bool is_lost) {
@@ -72,28 +68,9 @@ void LossDetector::record_outcome(bool is_lost) {
   sample_size_ = std::min(sample_size_ + 1, history_size);
 }
 
-std::size_t LossDetector::count_latest_losses(std::size_t probe_count) const {
-  return (loss_history_ << (history_size - probe_count)).count();
-}
-
-bool LossDetector::has_repeated_loss() const { return score_ > suspicion_score + loss_score; }
-
-bool LossDetector::has_recent_loss() const {
-  return is_measuring() && count_latest_losses(recent_probe_count) > 1;
-}
-
-bool LossDetector::has_heavy_loss() const { return heavy_score_ == max_heavy_score; }
-
-LossDetector::Sample LossDetector::get_sample() const {
-  return {sample_size_, count_latest_losses(sample_size_)};
-}
-
-bool LossDetector::has_excess_loss(const Sample& reference) const {
-  if (reference.probe_count < history_size) return false;
-  const double expected_count = static_cast<double>(sample_size_ * reference.loss_count) /
-                                static_cast<double>(reference.probe_count);
-  return static_cast<double>(count_latest_losses(sample_size_)) >=
-         excess_loss_factor * expected_count + excess_loss_margin;
+float LossDetector::get_loss_ratio() const {
+  return static_cast<float>(loss_history_.count()) /
+         static_cast<float>(std::max<std::size_t>(sample_size_, 1));
 }
 
 void LossDetector::suspect_loss() { score_ = std::max(score_, suspicion_score); }

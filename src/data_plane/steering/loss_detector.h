@@ -8,12 +8,15 @@
 
 namespace ipsecgw {
 
-// Finds a link that is not silent, but loses over a sixth of its round trips or all large segments.
+// Finds a link that is not silent, but loses over 2% of its round trips or all large segments.
 //
 // It sends numbered probes that the worker echoes. Only a later echo shows that one is lost, so a
 // stall of either end counts for nothing. The verdict is a cumulative sum (CUSUM) test.
 class LossDetector {
  public:
+  // A link is lossy until this many probes in a row have returned.
+  static constexpr std::size_t history_size = 256;
+
   // The payload of a loss_probe: number (8) | send_time (8) | padding. A worker sends one without
   // a payload when it has missed a probe response.
   struct Probe {
@@ -21,12 +24,6 @@ class LossDetector {
 
     std::uint64_t number = 0;
     TimePoint send_time;
-  };
-
-  // The latest probes of the running measurements of one or more links.
-  struct Sample {
-    std::size_t probe_count = 0;
-    std::size_t loss_count = 0;
   };
 
   [[nodiscard]] static std::optional<Probe> parse_probe(ByteSpan payload);
@@ -40,23 +37,13 @@ class LossDetector {
   void suspect_loss();
 
   // While true, probes should be frequent.
-  [[nodiscard]] bool is_measuring() const { return score_ > 0; }
-  // It precedes is_lossy(), and needs more than one lost probe.
-  [[nodiscard]] bool has_repeated_loss() const;
+  [[nodiscard]] bool is_measuring() const { return score_ > 0 || is_lossy_; }
   [[nodiscard]] bool is_lossy() const { return is_lossy_; }
-  // Whether a running measurement has lost several of its last 64 probes, whatever the verdict.
-  [[nodiscard]] bool has_recent_loss() const;
-  // A slower and stricter verdict than is_lossy(): over a fifth of the round trips are lost.
-  [[nodiscard]] bool has_heavy_loss() const;
-  [[nodiscard]] Sample get_sample() const;
-  // Whether chance cannot explain this link's losses at the loss ratio of reference.
-  [[nodiscard]] bool has_excess_loss(const Sample& reference) const;
+  // Of the running measurement's last history_size probes.
+  [[nodiscard]] float get_loss_ratio() const;
 
  private:
-  static constexpr std::size_t history_size = 128;
-
   void record_outcome(bool is_lost);
-  [[nodiscard]] std::size_t count_latest_losses(std::size_t probe_count) const;
 
   std::uint64_t sent_count_ = 0;
   std::uint64_t next_echo_number_ = 0;
@@ -64,7 +51,6 @@ class LossDetector {
   std::bitset<history_size> loss_history_;  // Set for each lost probe. The latest is bit 0.
   std::size_t sample_size_ = 0;  // How many of those bits belong to the running measurement.
   int score_ = 0;
-  int heavy_score_ = 0;
   bool is_lossy_ = false;
 };
 

@@ -1,6 +1,5 @@
 #include "data_plane/steering/loss_detector.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -29,35 +28,22 @@ class LossDetectorTest : public testing::Test {
 TEST_F(LossDetectorTest, ReportsHeavyLossUntilItHasEnded) {
   EXPECT_TRUE(exchange_probes(200, 30));
   for (int count = 0; count < 10'000; ++count) ASSERT_TRUE(exchange_probes(1, 30));
-  exchange_probes(130, 0);
+  exchange_probes(LossDetector::history_size + 1, 0);
   EXPECT_FALSE(detector_.is_lossy());
 }
 
-TEST_F(LossDetectorTest, ToleratesLightLoss) { EXPECT_FALSE(exchange_probes(200'000, 6)); }
-
-// The tenants of this link lose as much for as long as the fault lasts.
-TEST_F(LossDetectorTest, KnownIssueReportsLastingLossOfEightPercent) {
-  const bool was_lossy = exchange_probes(2000, 8);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(was_lossy), "was_lossy");
+TEST_F(LossDetectorTest, ToleratesRareLoss) {
+  for (int count = 0; count < 1000; ++count) ASSERT_FALSE(exchange_probes(100, count % 2));
 }
 
-// 60 probes take 1.1 s, in which the report can evict a node whose link works again.
-TEST_F(LossDetectorTest, KnownIssueVerdictOutlastsTheLoss) {
-  ASSERT_TRUE(exchange_probes(400, 50));
-  exchange_probes(60, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(detector_.is_lossy()), "is_lossy");
-}
-
-TEST_F(LossDetectorTest, ComparesItsLossWithThatOfOtherLinks) {
-  exchange_probes(128, 30);
-  EXPECT_TRUE(detector_.has_excess_loss({.probe_count = 400, .loss_count = 24}));
-  EXPECT_FALSE(detector_.has_excess_loss({.probe_count = 400, .loss_count = 80}));
-  EXPECT_FALSE(detector_.has_excess_loss({.probe_count = 20, .loss_count = 0}));
+TEST_F(LossDetectorTest, ReportsLastingLossOfEightPercentWithItsRatio) {
+  EXPECT_TRUE(exchange_probes(400, 8));
+  EXPECT_NEAR(detector_.get_loss_ratio(), 0.08, 0.04);
 }
 
 TEST_F(LossDetectorTest, ToleratesOneInterruption) {
   exchange_probes(1000, 100);
-  EXPECT_FALSE(exchange_probes(40, 0));
+  EXPECT_FALSE(exchange_probes(170, 0));
   EXPECT_FALSE(detector_.is_measuring());
 }
 

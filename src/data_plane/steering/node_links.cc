@@ -1,6 +1,7 @@
 #include "data_plane/steering/node_links.h"
 
 #include "data_plane/packet_io/link/link_format.h"
+#include "shared/common/proto_conversion.h"
 #include "shared/packet/ip_packet.h"
 
 namespace ipsecgw {
@@ -12,8 +13,6 @@ constexpr int hosting_nodes_per_passive_round = 24;
 constexpr int max_burst_size = 16;
 constexpr Duration burst_interval = 1ms;
 constexpr int measurement_probes_per_round = 4;
-// How many further links are measured together with one that loses probes.
-constexpr std::size_t reference_link_count = 4;
 constexpr Duration fence_poll_interval = 250us;
 
 }  // namespace
@@ -27,12 +26,6 @@ void NodeLinks::handle_node_added(const OwnerId& owner, std::span<const Endpoint
   Node& node = nodes_[owner];
   node.endpoint = workers.front();
   poller_.add_node(owner);
-  if (const auto link = lossy_links_.extract(node.endpoint)) {
-    node.loss = link.mapped();
-    node.is_loss_confirmed = true;
-    node.loss_report_time = Duration::zero();  // The previous owner's report has settled.
-  }
-  update_reachability(owner, node);
   for (WorkerIndex index = 0; index < workers.size(); ++index) {
     const LinkMemberId worker = make_link_member_id(WorkerId{owner, index});
     port_.add_member(worker, workers[index]);
@@ -44,7 +37,6 @@ void NodeLinks::handle_node_added(const OwnerId& owner, std::span<const Endpoint
 
 void NodeLinks::handle_node_removed(const OwnerId& owner) {
   const Node& node = nodes_.at(owner);
-  if (node.loss.is_lossy()) lossy_links_[node.endpoint] = node.loss;
   for (const LinkMemberId worker : node.workers) {
     port_.remove_member(worker);
     owners_by_worker_.erase(worker);
@@ -52,7 +44,7 @@ void NodeLinks::handle_node_removed(const OwnerId& owner) {
   hosting_node_count_ -= static_cast<int>(node.has_tunnels);
   nodes_.erase(owner);
   poller_.remove_node(owner);
-  unreachable_owners_.erase(owner);
+  silent_owners_.erase(owner);
   for (auto* schedule : {&schedule_, &measurement_schedule_}) {
     std::erase_if(*schedule, [&](const ScheduledProbe& probe) { return probe.owner == owner; });
   }
@@ -85,19 +77,7 @@ TimePoint NodeLinks::release_end_markers(TimePoint current_time) {
 
 TimePoint NodeLinks::probe_nodes(const SteeringTable& table, TimePoint current_time) {
   liveness_.advance_time(current_time);
-  for (const auto& [owner, probe] : echoes_) {
-    if (const auto node = nodes_.find(owner); node != nodes_.end()) {
-      node->second.loss.handle_echo(probe, current_time);
-      update_reachability(owner, node->second);
-    }
-  }
-  // Reports that depend on each other must end together, or the last one would evict its node.
-  if (!echoes_.empty()) {
-    for (const OwnerId& owner : std::set(unreachable_owners_)) {
-      update_reachability(owner, nodes_.at(owner));
-    }
-  }
-  echoes_.clear();
+  handle_echoes(current_time);
   if (schedule_.empty()) return TimePoint::max();
   const auto get_measurement_time = [this] {
     return measurement_schedule_.empty() ? TimePoint::max()
@@ -143,10 +123,7 @@ void NodeLinks::probe_node(const OwnerId& owner, bool has_tunnels) {
     node.loss.suspect_loss();
   const Duration timeout =
       probe.has_responded ? timings.failure_timeout : timings.first_response_timeout;
-  if (liveness_.get_silence(*probe.first_unanswered_time) >= timeout) {
-    probe.is_silent = true;
-    update_reachability(owner, node);
-  }
+  if (liveness_.get_silence(*probe.first_unanswered_time) >= timeout) set_silent(owner, node, true);
   port_.write_record(node.workers[probe.worker_index], {.type = LinkRecordType::probe_request});
 }
 
@@ -168,7 +145,7 @@ void NodeLinks::handle_probe_response(const ReceivedRecord& record) {
           : 1 + std::min(hosting_node_count_ / hosting_nodes_per_passive_round,
                          max_extra_passive_round_count);
   probe.first_unanswered_time.reset();
-  if (std::exchange(probe.is_silent, false)) update_reachability(owner, node);
+  if (probe.is_silent) set_silent(owner, node, false);
 }
 
 Expected<void, DropReason> NodeLinks::handle_failure_report(const ReceivedRecord& record) {
@@ -204,13 +181,6 @@ void NodeLinks::probe_for_loss(const OwnerId& owner, TimePoint current_time) {
   const bool is_due =
       ++node.loss_round_count % (timings.loss_probe_interval / timings.heartbeat_interval) == 1;
   if (!node.kind || node.probe.is_silent) return;
-  if (needs_reference_links(node)) {
-    for (std::size_t index = 0; index < std::min(reference_link_count, schedule_.size()); ++index) {
-      // A lossy link is measured anyway, and its sum must be able to reach zero.
-      LossDetector& reference = nodes_.at(schedule_[index].owner).loss;
-      if (!reference.is_lossy()) reference.suspect_loss();
-    }
-  }
   if (node.is_measurement_scheduled) return;
   if (node.loss.is_measuring()) {
     continue_measurement(owner, current_time);
@@ -219,13 +189,6 @@ void NodeLinks::probe_for_loss(const OwnerId& owner, TimePoint current_time) {
       node.loss.write_probe(port_, node.workers.front(), size, current_time);
     }
   }
-}
-
-// If the fault is the front end's own, it must report a second link before the first settles.
-bool NodeLinks::needs_reference_links(const Node& node) const {
-  return node.loss.has_repeated_loss() &&
-         (!node.is_loss_confirmed ||
-          liveness_.get_silence(*node.lossy_start_time) < 3 * liveness_.get_timings().settle_time);
 }
 
 // Probes that are sent together tend to be lost together, and would then count as one interruption.
@@ -256,76 +219,40 @@ void NodeLinks::handle_loss_probe(const ReceivedRecord& record) {
   }
 }
 
-// The report of a sole link evicts its node, and that of two evicts the front end. So a link is
-// reported alone only after the verdict on other links that lose probes. If those lose a few, the
-// front end may have slight loss, which makes any link lossy by chance. Loss then counts
-// only if it is heavy, or far above theirs.
-void NodeLinks::update_loss_report(Node& node) {
-  if (!node.loss.is_lossy()) {
-    node.is_loss_confirmed = false;
-    node.loss_report_time.reset();
-    node.lossy_start_time.reset();
-    return;
+void NodeLinks::handle_echoes(TimePoint current_time) {
+  bool has_new_verdict = false;
+  for (const auto& [owner, probe] : std::exchange(echoes_, {})) {
+    const auto node = nodes_.find(owner);
+    if (node == nodes_.end()) continue;
+    LossDetector& loss = node->second.loss;
+    const bool was_lossy = loss.is_lossy();
+    loss.handle_echo(probe, current_time);
+    has_new_verdict |= loss.is_lossy() && !was_lossy;
   }
-  if (!node.lossy_start_time) node.lossy_start_time = liveness_.get_observed_time();
-  if (node.is_loss_confirmed) return;
-  if (!node.loss.has_repeated_loss()) return node.loss_report_time.reset();
-
-  bool has_lossy_link = false;
-  bool has_repeated_loss = false;
-  bool has_recent_loss = false;
-  LossDetector::Sample reference;
-  for (const auto& [owner, other] : nodes_) {
-    if (&other == &node || other.probe.is_silent) continue;
-    has_lossy_link |= other.loss.is_lossy() && other.loss.has_repeated_loss();
-    has_repeated_loss |= other.loss.has_repeated_loss();
-    has_recent_loss |= other.loss.has_recent_loss();
-    const LossDetector::Sample sample = other.loss.get_sample();
-    reference.probe_count += sample.probe_count;
-    reference.loss_count += sample.loss_count;
-  }
-  const bool is_wait_over =
-      liveness_.get_silence(*node.lossy_start_time) >= 2 * liveness_.get_timings().settle_time;
-  const bool is_confirmed =
-      (!has_repeated_loss || is_wait_over) &&
-      (!has_recent_loss || node.loss.has_heavy_loss() || node.loss.has_excess_loss(reference));
-  if (!is_confirmed && !has_lossy_link) return node.loss_report_time.reset();
-  if (!node.loss_report_time) {
-    if (must_defer_loss_report()) return;
-    node.loss_report_time = liveness_.get_observed_time();
-  }
-  node.is_loss_confirmed = is_confirmed;
+  if (!has_new_verdict) return;
+  // The other links show whether the fault is the front end's own.
+  for (auto& [owner, node] : nodes_) node.loss.suspect_loss();
 }
 
-// Unless most measured links lose probes, the fault is at the nodes, but other front ends may find
-// it seconds later. So the first report stays alone until it has evicted its node. The scheduler
-// then attributes further reports of that failure domain to the domain, and not to this front end.
-bool NodeLinks::must_defer_loss_report() const {
-  const LivenessTimings& timings = liveness_.get_timings();
-  bool has_report = false;
-  int measured_link_count = 0;
-  int impaired_link_count = 0;
+std::vector<proto::LinkLoss> NodeLinks::list_link_losses() const {
+  std::vector<proto::LinkLoss> losses;
   for (const auto& [owner, node] : nodes_) {
-    if (node.probe.is_silent) continue;
-    measured_link_count += static_cast<int>(node.loss.is_measuring());
-    impaired_link_count += static_cast<int>(node.loss.has_recent_loss());
-    if (!node.loss_report_time) continue;
-    if (liveness_.get_silence(*node.loss_report_time) >=
-        timings.settle_time + timings.failure_timeout) {
-      return false;
-    }
-    has_report = true;
+    if (!node.loss.is_measuring() || node.loss.get_loss_ratio() == 0) continue;
+    proto::LinkLoss& loss = losses.emplace_back();
+    *loss.mutable_owner() = to_proto(owner);
+    loss.set_loss_ratio(node.loss.get_loss_ratio());
+    loss.set_is_lossy(node.loss.is_lossy());
   }
-  return has_report && 2 * impaired_link_count <= measured_link_count;
+  return losses;
 }
 
-void NodeLinks::update_reachability(const OwnerId& owner, Node& node) {
-  update_loss_report(node);
-  poller_.set_silent(owner, node.probe.is_silent);
-  if (node.probe.is_silent || node.loss_report_time) {
-    unreachable_owners_.insert(owner);
+void NodeLinks::set_silent(const OwnerId& owner, Node& node, bool is_silent) {
+  node.probe.is_silent = is_silent;
+  poller_.set_silent(owner, is_silent);
+  if (is_silent) {
+    silent_owners_.insert(owner);
   } else {
-    unreachable_owners_.erase(owner);
+    silent_owners_.erase(owner);
   }
 }
 

@@ -47,11 +47,10 @@ class NodeLinks final : public SteeringTable::Listener {
   void introduce_frontend(const proto::FrontendRecord& frontend);
   void cancel_announcement(const OwnerId& owner) { poller_.cancel_announcement(owner); }
 
-  // Returns the owners with a worker that has not answered for failure_timeout, or with a lossy
-  // link.
-  [[nodiscard]] const std::set<OwnerId>& get_unreachable_owners() const {
-    return unreachable_owners_;
-  }
+  // Returns the owners with a worker that has not answered for failure_timeout.
+  [[nodiscard]] const std::set<OwnerId>& get_silent_owners() const { return silent_owners_; }
+  // Returns the running measurements that have lost a probe.
+  [[nodiscard]] std::vector<proto::LinkLoss> list_link_losses() const;
   // Whether the node of worker is in the table, has answered a probe and is not silent.
   [[nodiscard]] bool is_responsive(LinkMemberId worker) const {
     const auto owner = owners_by_worker_.find(worker);
@@ -89,9 +88,6 @@ class NodeLinks final : public SteeringTable::Listener {
     LossDetector loss;
     unsigned loss_round_count = 0;
     bool is_measurement_scheduled = false;
-    bool is_loss_confirmed = false;            // The report no longer depends on other links.
-    std::optional<Duration> lossy_start_time;  // On liveness_.
-    std::optional<Duration> loss_report_time;  // Likewise. Set while the loss is reported.
   };
   struct ScheduledProbe {
     OwnerId owner;
@@ -107,10 +103,8 @@ class NodeLinks final : public SteeringTable::Listener {
   void probe_for_loss(const OwnerId& owner, TimePoint current_time);
   void continue_measurement(const OwnerId& owner, TimePoint current_time);
   [[nodiscard]] std::size_t get_large_probe_size(const Node& node) const;
-  void update_reachability(const OwnerId& owner, Node& node);
-  [[nodiscard]] bool needs_reference_links(const Node& node) const;
-  [[nodiscard]] bool must_defer_loss_report() const;
-  void update_loss_report(Node& node);
+  void set_silent(const OwnerId& owner, Node& node, bool is_silent);
+  void handle_echoes(TimePoint current_time);
 
   LinkPort& port_;
   SteeringMirror* mirror_;
@@ -126,10 +120,8 @@ class NodeLinks final : public SteeringTable::Listener {
   std::deque<ScheduledProbe> measurement_schedule_;  // Likewise, for the links that are measured.
   TimePoint next_burst_time_;
   int hosting_node_count_ = 0;  // Nodes with has_tunnels.
-  std::set<OwnerId> unreachable_owners_;
+  std::set<OwnerId> silent_owners_;
   std::vector<std::pair<OwnerId, LossDetector::Probe>> echoes_;  // Until the next probe_nodes().
-  // Of removed owners, by endpoint. The node's next owner continues the measurement.
-  std::map<Endpoint, LossDetector> lossy_links_;
 };
 
 }  // namespace ipsecgw

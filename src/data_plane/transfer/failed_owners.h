@@ -5,6 +5,7 @@
 
 #include "proto/transfer.pb.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/ledger/quorum.h"
 
 namespace ipsecgw {
 
@@ -14,10 +15,18 @@ class FailedOwners {
   // Above the number of nodes that can fail at once.
   static constexpr std::size_t max_count = 1024;
 
-  // Returns false, and changes nothing, if the owner is known.
+  // Returns false, and changes nothing, if the owner is known with a witness set that is as recent.
   bool add_owner(const proto::FailedOwner& failure) {
     const OwnerId owner = to_owner_id(failure.owner());
-    if (!failures_.try_emplace(owner, failure).second) return false;
+    const auto [position, is_new] = failures_.try_emplace(owner, failure);
+    if (!is_new) {
+      if (get_latest_generation(failure.witness_sets()) <=
+          get_latest_generation(position->second.witness_sets())) {
+        return false;
+      }
+      position->second = failure;
+      return true;
+    }
     arrival_order_.push_back(owner);
     if (arrival_order_.size() > max_count) {
       failures_.erase(arrival_order_.front());

@@ -64,12 +64,11 @@ void RecordCollector::apply_command(const proto::AcquireCommand& command) {
 
 void RecordCollector::apply_failures(const FailedOwners& failed_owners) {
   for (auto& [tenure, predecessor] : pending_) {
-    if (predecessor.tally) continue;
-    if (const proto::FailedOwner* failure = failed_owners.find_owner(predecessor.worker.owner)) {
-      const auto& sets = failure->witness_sets();
-      predecessor.tally.emplace(std::vector(sets.begin(), sets.end()));
-      predecessor.address.reset();
-    }
+    const proto::FailedOwner* failure = failed_owners.find_owner(predecessor.worker.owner);
+    if (failure == nullptr) continue;
+    if (!predecessor.tally) predecessor.tally.emplace(std::vector<proto::WitnessSet>());
+    for (const proto::WitnessSet& set : failure->witness_sets()) predecessor.tally->add_set(set);
+    predecessor.address.reset();
   }
 }
 

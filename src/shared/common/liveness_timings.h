@@ -35,6 +35,9 @@ struct LivenessTimings {
   Duration idle_probe_interval = 2 * failure_timeout;
   // Between full-size probes of a link that shows no sign of loss.
   Duration loss_probe_interval = 4 * idle_probe_interval;
+  // How long a drained node's links stay lossy before that counts as a fault of their own. The
+  // probes that end a LossDetector's verdict take 16 times failure_timeout.
+  Duration idle_measurement_time = 20 * failure_timeout;
   // A node answers a front end only after the scheduler has named that front end to it.
   Duration first_response_timeout = 5 * failure_timeout;
 
@@ -57,7 +60,7 @@ struct LivenessTimings {
 
   // Ends a claim or a request to a rival that gets no answer, although the controllers hear the
   // processes that it asks. If they do not, they report the loss much sooner.
-  Duration claim_timeout = 30 * failure_timeout;
+  Duration seal_timeout = 30 * failure_timeout;
 
   // The silence after which a front end kills a sibling, which cannot be undone.
   Duration watchdog_timeout = 4 * failure_timeout;

@@ -115,6 +115,10 @@ void LedgerReplicator::append_update(TimePoint current_time) {
 }
 
 void LedgerReplicator::resend_updates(TimePoint current_time) {
+  // The backoff has reached its maximum only if this worker was not the one that stalled.
+  is_stalled_ =
+      resend_timeout_ == witnesses_.get_timings().heartbeat_interval &&
+      current_time - get_update(window_begin_).first_send_time >= options_.failure_timeout;
   for (UpdateNumber number = window_begin_; number < window_end_; ++number) {
     if (current_time - get_update(number).first_send_time < resend_timeout_) break;
     const bool needs_current = !witnesses_.has_write_quorum(current_set, number);
@@ -222,6 +226,7 @@ void LedgerReplicator::retire_updates(TimePoint current_time) {
   }
   if (committed_round_ >= checkpoint_round_) committed_checkpoint_round_ = checkpoint_round_;
   if (window_begin_ == first_number) return;
+  is_stalled_ = false;
   // The estimate falls at once and rises slowly, because a sample may include a resend.
   round_trip_time_ = std::min(current_time - get_update(window_begin_ - 1).first_send_time,
                               round_trip_time_ * 9 / 8 + 100us);

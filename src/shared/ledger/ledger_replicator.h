@@ -109,6 +109,9 @@ class LedgerReplicator {
 
   // False if too many witnesses are silent for a round to commit. The worker then fails probes.
   [[nodiscard]] bool has_quorum() const;
+  // True if an update has had no write quorum for failure_timeout, as when links lose every large
+  // datagram. The worker then fails probes too, because it could not even release a tunnel.
+  [[nodiscard]] bool is_stalled() const { return is_stalled_; }
   // Returns the members of the current and the next set that have not answered for failure_timeout.
   [[nodiscard]] std::vector<IncarnationId> get_silent_witnesses() const;
   // True once a witness has reported that the ledger is sealed, or the scheduler has evicted so
@@ -159,6 +162,7 @@ class LedgerReplicator {
   EntryTable entries_;
   WitnessTracker witnesses_;
   bool is_sealed_ = false;
+  bool is_stalled_ = false;
 
   proto::WitnessPlan plan_;
   std::vector<IncarnationId> evicted_witnesses_;

@@ -7,7 +7,9 @@
 //       0        0     1    The ledger cannot be sealed, so it is lost with its owner.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
+#include <cstdint>
 
 namespace ipsecgw {
 
@@ -19,6 +21,14 @@ inline constexpr std::size_t max_witness_count = 3;
 
 [[nodiscard]] constexpr std::size_t get_seal_quorum(std::size_t witness_count) {
   return witness_count + 1 - get_write_quorum(witness_count);
+}
+
+// sets is a range of proto::WitnessSet. Returns zero if it is empty.
+template <typename Sets>
+[[nodiscard]] std::uint64_t get_latest_generation(const Sets& sets) {
+  std::uint64_t generation = 0;
+  for (const auto& set : sets) generation = std::max<std::uint64_t>(generation, set.generation());
+  return generation;
 }
 
 }  // namespace ipsecgw

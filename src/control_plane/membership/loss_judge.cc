@@ -1,0 +1,152 @@
+#include "control_plane/membership/loss_judge.h"
+
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+namespace {
+
+// A front end's ratios are estimates, so loss counts as located only well above the other links'.
+bool is_much_higher(float loss_ratio, float reference_ratio) {
+  return loss_ratio > 2.5F * reference_ratio;
+}
+
+// Returns a loss ratio that more than half of the links of a front end reach.
+float find_common_loss(const proto::FrontendStatus& status, std::size_t node_count,
+                       bool needs_verdict) {
+  std::vector<float> ratios;
+  for (const proto::LinkLoss& link : status.link_losses()) {
+    if (link.is_lossy() || !needs_verdict) ratios.push_back(link.loss_ratio());
+  }
+  if (ratios.size() <= node_count / 2) return 0;
+  std::ranges::sort(ratios, std::greater());
+  return ratios[node_count / 2];
+}
+
+}  // namespace
+
+LossJudge::LossJudge(const ClusterState& state, const MemberReports& reports,
+                     const OwnerReferences& references)
+    : state_(state),
+      reports_(reports),
+      references_(references),
+      timings_(reports.liveness.get_timings()) {
+  // The front ends have time to reconnect and report.
+  for (const auto& [name, entry] : state.node_settings.get_entries()) {
+    if (entry.record.is_lossy()) drains_[name].report_time = timings_.reconnection_timeout;
+  }
+}
+
+void LossJudge::update_verdicts() {
+  const auto node_count = static_cast<std::size_t>(std::ranges::count_if(
+      state_.nodes.get_entries(),
+      [](const auto& entry) { return entry.second.record.state() == proto::OWNER_STATE_ACTIVE; }));
+  judge_frontends(node_count);
+  const LossyNodes nodes = collect_lossy_nodes(node_count);
+  std::erase_if(overloaded_nodes_, [&](const std::string& name) { return !nodes.contains(name); });
+  end_drains(nodes);
+  start_drains(nodes);
+}
+
+std::set<std::string> LossJudge::list_lossy_nodes() const {
+  std::set<std::string> names;
+  for (const auto& [name, drain] : drains_) names.insert(name);
+  return names;
+}
+
+void LossJudge::judge_frontends(std::size_t node_count) {
+  std::map<std::string_view, float> min_member_losses;  // By group.
+  for (const auto& [frontend, report] : reports_.frontends.get_reports()) {
+    if (!reports_.frontends.is_recent(report) || state_.frontends.find_entry(frontend) == nullptr) {
+      continue;
+    }
+    const float loss = find_common_loss(report.status, node_count, /*needs_verdict=*/false);
+    float& min_loss =
+        min_member_losses.try_emplace(report.status.frontend().group().name(), loss).first->second;
+    min_loss = std::min(min_loss, loss);
+  }
+  std::map<IncarnationId, Duration> previous_times = std::exchange(frontend_start_times_, {});
+  lossy_frontends_.clear();
+  for (const auto& [frontend, report] : reports_.frontends.get_reports()) {
+    const auto min_loss = min_member_losses.find(report.status.frontend().group().name());
+    if (!reports_.frontends.is_recent(report) || min_loss == min_member_losses.end() ||
+        !is_much_higher(find_common_loss(report.status, node_count, /*needs_verdict=*/true),
+                        min_loss->second)) {
+      continue;
+    }
+    frontend_start_times_.insert(previous_times.extract(frontend));
+    const Duration start_time =
+        frontend_start_times_.try_emplace(frontend, reports_.liveness.get_observed_time())
+            .first->second;
+    // By then a sibling has measured the loss too, if it is not this front end's own.
+    if (reports_.liveness.get_silence(start_time) >= timings_.settle_time) {
+      lossy_frontends_.insert(frontend);
+    }
+  }
+}
+
+LossJudge::LossyNodes LossJudge::collect_lossy_nodes(std::size_t node_count) const {
+  LossyNodes nodes;
+  for (const auto& [frontend, report] : reports_.frontends.get_reports()) {
+    if (!reports_.frontends.is_recent(report) || state_.frontends.find_entry(frontend) == nullptr) {
+      continue;
+    }
+    const float common_loss = find_common_loss(report.status, node_count, /*needs_verdict=*/false);
+    for (const proto::LinkLoss& link : report.status.link_losses()) {
+      const OwnerId owner = to_owner_id(link.owner());
+      if (!link.is_lossy() || !state_.is_owner_active(owner)) continue;
+      const proto::NodeDescriptor& descriptor = state_.nodes.find_record(owner)->node();
+      LossyNode& node = nodes[descriptor.name()];
+      node.reporter_count += static_cast<int>(is_much_higher(link.loss_ratio(), common_loss));
+      node.failure_domain = descriptor.failure_domain();
+      node.is_referenced = references_.is_referenced(owner);
+    }
+  }
+  return nodes;
+}
+
+void LossJudge::end_drains(const LossyNodes& nodes) {
+  const Duration current_time = reports_.liveness.get_observed_time();
+  bool has_loss_moved = false;
+  for (auto& [name, drain] : drains_) {
+    const auto node = nodes.find(name);
+    if (node == nodes.end() || node->second.reporter_count == 0) continue;
+    drain.report_time = current_time;
+    if (node->second.is_referenced) drain.reference_time = current_time;
+    drain.failure_domain = node->second.failure_domain;
+  }
+  std::erase_if(drains_, [&](const auto& entry) {
+    const auto& [name, drain] = entry;
+    if (current_time - drain.report_time < timings_.settle_time) return false;
+    has_loss_moved |= !nodes.contains(name) && !drain.failure_domain.empty() &&
+                      drain.report_time - drain.reference_time < timings_.idle_measurement_time;
+    return true;
+  });
+  if (!has_loss_moved) return;
+  for (const auto& [name, node] : nodes) {
+    if (!drains_.contains(name)) overloaded_nodes_.insert(name);
+  }
+}
+
+void LossJudge::start_drains(const LossyNodes& nodes) {
+  const Duration current_time = reports_.liveness.get_observed_time();
+  std::map<std::string, Duration> previous_times = std::exchange(node_start_times_, {});
+  for (const auto& [name, node] : nodes) {
+    if (node.reporter_count == 0 || drains_.contains(name) || overloaded_nodes_.contains(name)) {
+      continue;
+    }
+    node_start_times_.insert(previous_times.extract(name));
+    const Duration start_time = node_start_times_.try_emplace(name, current_time).first->second;
+    // A sole reporter first has to measure its other links.
+    if (node.reporter_count == 1 && current_time - start_time < 2 * timings_.settle_time) continue;
+    const auto blocks_drain = [&, &domain = node.failure_domain](const auto& entry) {
+      const Drain& drain = entry.second;
+      return drain.failure_domain != domain &&
+             drain.report_time - drain.reference_time < timings_.idle_measurement_time;
+    };
+    if (std::ranges::none_of(drains_, blocks_drain)) {
+      drains_[name] = {current_time, current_time, node.failure_domain};
+    }
+  }
+}
+
+}  // namespace ipsecgw
