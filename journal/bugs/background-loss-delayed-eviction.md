@@ -21,3 +21,5 @@ Probing a lossy link twice as often until its report was tried, and not kept. In
 **Cost.** 16 more bytes for each link.
 
 **Tests.** `LossyLinkTest.NodeIsEvictedInTimeBesideBackgroundLoss`, `LossDetectorTest.ComparesItsLossWithThatOfOtherLinks`.
+
+**Later.** [Draining for loss](../draining-for-loss.md) has replaced these rules and their tests.

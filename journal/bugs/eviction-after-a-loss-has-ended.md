@@ -14,7 +14,7 @@
 
 **Tests.** `CutOffGroupTest`.
 
-## Nodes (open)
+## Nodes
 
 **How it shows.** If half of the nodes also restart during that loss, the others are evicted 1.1 s after the repair, as in five of five trials, which loses 0.3 s of packets.
 
@@ -23,3 +23,5 @@
 **Why it is open.** A shorter memory only narrows the interval, and would let a node whose link still loses packets return between two losses. It was not tried. The trigger is several overlapping faults.
 
 **Test.** `LossDetectorTest.KnownIssueVerdictOutlastsTheLoss`.
+
+**Later.** [Draining for loss](../draining-for-loss.md) has replaced these rules and their tests.

@@ -1,4 +1,4 @@
-# A flood on a policed link evicts healthy nodes (open)
+# A flood on a policed link evicts healthy nodes
 
 **Found by** an independent model tester of the [eviction for light loss](light-loss-on-an-internal-link.md).
 
@@ -23,3 +23,5 @@ Evictions nearly ended, but committed packets were still lost, and light loss no
 **Why it is open.** Not evicting a node whose loss came with a tunnel would leave its other tunnels behind the flood for good, whereas an eviction spreads them. A fix needs a limit for each link that the front ends enforce.
 
 **Test.** `PolicedLinkTest.KnownIssueFloodEvictsNodesInTurn`, which models the policer as loss that follows the tunnel.
+
+**Later.** [Draining for loss](../draining-for-loss.md) has replaced these rules and their tests.

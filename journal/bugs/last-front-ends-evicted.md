@@ -46,7 +46,7 @@ This is the loss of the second attempt's moves: counted from before the repair, 
 
 **Tests.** `SilentGroupTest`.
 
-## The slower front end is still evicted if its table may be old (open)
+## The slower front end is still evicted if its table may be old
 
 **Found by** an independent model tester, who once lost 0.64 s of packets when relay front ends regained their controllers.
 
@@ -59,3 +59,5 @@ if the scheduler had died during the partition, and 167 if a tunnel had moved 0.
 its table may be old, and the reuse of a VNI relies on the eviction to keep such packets from another tenant.
 
 **Test.** `SilentGroupTest.KnownIssueNewSchedulerEvictsTheSlowerFrontend`.
+
+**Later.** [Draining for loss](../draining-for-loss.md) has replaced the reconnection window, and ended that fault.

@@ -1,4 +1,4 @@
-# Light loss on an internal link evicts nobody (open)
+# Light loss on an internal link evicts nobody
 
 **Found by** a model's review of the documented limits of release 0.3.0.
 
@@ -29,3 +29,5 @@ The last lets a tenant cause other tenants' outages without any fault, which is 
 continues after the node has been drained. The quick verdict has [the same fault](flood-on-a-policed-link-evicts-nodes.md) at a higher loss.
 
 **Test.** `LossDetectorTest.KnownIssueReportsLastingLossOfEightPercent`.
+
+**Later.** [Draining for loss](../draining-for-loss.md) has replaced these rules and their tests.

@@ -25,3 +25,5 @@ evict their front end. That is the probable cause of the five runs. Reporting ev
 With the [counts of light loss](light-loss-on-an-internal-link.md), a domain also counted as degraded while they located loss at one of its nodes. None of 1,200 runs then evicted a front end, but it was undone with those counts.
 
 **Tests.** `LossyDomainTest.LossNearTheThresholdEvictsNoFrontendFirst`, `HeavyLossEvictsOnlyItsNodes`, and `LossyDomainRejoinTest.KnownIssueFrontendIsEvictedWhileANodeRejoins`.
+
+**Later.** [Draining for loss](../draining-for-loss.md) has replaced these rules and their tests.
