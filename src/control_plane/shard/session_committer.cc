@@ -52,9 +52,13 @@ TimePoint SessionCommitter::reconcile_records(const TunnelContext& context) {
 }
 
 void SessionCommitter::track_placement(const TunnelRecords& records) {
-  const Epoch epoch = records.tunnel.record.is_deleted() ? 0 : records.get_epoch();
-  if (owner_.epoch == epoch) return;
-  owner_ = {.epoch = epoch};
+  const proto::PlacementRecord* placement = records.placement;
+  const TenureId tenure =
+      placement == nullptr || records.tunnel.record.is_deleted()
+          ? 0
+          : make_tenure_id(to_worker_id(placement->worker()), records.index, placement->epoch());
+  if (owner_.tenure == tenure) return;
+  owner_ = {.tenure = tenure};
   search_.reset();
   if (proposal_) proposal_->schedule = {};
 }

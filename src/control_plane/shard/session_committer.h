@@ -57,7 +57,7 @@ class SessionCommitter {
  private:
   // What the target of one acquire has reported. Statuses may be reordered, so it only advances.
   struct Owner {
-    Epoch epoch = 0;
+    TenureId tenure = 0;
     proto::TunnelPhase phase = proto::TUNNEL_PHASE_UNSPECIFIED;
     std::uint64_t version = 0;
     std::uint64_t record_id = 0;
