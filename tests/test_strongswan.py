@@ -158,9 +158,11 @@ def test_one_child_sa_lasts_through_moves_and_node_failures(site: NamespaceSite,
     assert tunnel.count_rekeys(is_from_gateway=False) == 0
 
 
-def test_rekeys_without_a_store_quorum(site: NamespaceSite, timing: Timing) -> None:
+def test_rekeys_and_node_failure_without_a_store_quorum(site: NamespaceSite,
+                                                        timing: Timing) -> None:
     tunnel = LoadedTunnel(site, DISABLED_DEVICE_TIMERS, child_lifetime=CHILD_LIFETIME_SECONDS,
                           ike_lifetime=2 * CHILD_LIFETIME_SECONDS)
+    node = tunnel.get_node()
 
     kill_processes(site.cluster, "store-1", "store-2")
     for sa_kind in ("ike", "child"):
@@ -171,8 +173,15 @@ def test_rekeys_without_a_store_quorum(site: NamespaceSite, timing: Timing) -> N
     tunnel.traffic.wait_for_progress()
     assert tunnel.traffic.get_lost_ping_ratio() < 0.001
 
+    with site.replay_latest_packets():
+        kill_processes(site.cluster, node)
+        tunnel.traffic.wait_for_progress()
+    sa_count = len(site.read_history().get_outbound_sa_start_times())
+    wait_until(lambda: len(site.read_history().get_outbound_sa_start_times()) > sa_count,
+               "the child SA is rekeyed on the standby")
+
     site.cluster.run_json("cluster up")
-    wait_until(lambda: site.cluster.try_command(f"tunnel show {TUNNEL}"), "the API answers")
+    wait_until(lambda: tunnel.get_node() != node, "the API shows the failover")
     tunnel.move_to_other_node()
     tunnel.check_promises(timing)
 
