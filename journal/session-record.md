@@ -44,6 +44,7 @@ A first model with five records passed 45 million states without ending. So did 
 | The name and the new counters share a round | A round can span datagrams. A sealed ledger could have the counters of an SA that its record lacks, and the successor would count that SA as deleted | Two rounds if the record adds an SA, and otherwise one |
 | A recovered record gets a new ID and loses the gateway's pending request | The device may have answered that request. It would repeat its response to a new request with the same message ID, and the two ends would derive different keys | The record stays as it is. The request's origin names the lost lineage, so its child SA carries nothing |
 | A lost record ends the lineage | The usual cause is a commit that no controller saw finish, and the device then has exactly the older record | The counters stay, and a liveness check follows |
+| The response never waits for the store | An audit killed the whole cluster, and one tunnel came back on an IKE SA that later stopped. The stored record was probably one exchange old, which 0.4.0 excluded | It waits up to 0.5 s for a reachable store. The commit is the same in an outage |
 | An SA's serial number is the store's revision | That stands still in an outage, so the second rekey was at the deletion watermark | It is also above the record's version |
 | The handshake history evicts by revision | For the same reason, a tunnel refused its 18th handshake of an outage | It remembers the last 16 of the present revision |
 

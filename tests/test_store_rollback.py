@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import CLOUD_HOST, IPSECGW, OFFICE_HOST, Cluster
+from harness.cluster import CLOUD_HOST, IPSECGW, OFFICE_HOST, Cluster, scrape_metrics
 from harness.loopback_site import LoopbackSite
 from harness.process import run_command, run_in_background, wait_until
 from harness.scapy_endpoints import ScapyPeer, build_udp_packet, open_loopback_socket
@@ -34,6 +34,9 @@ def copy_store_disks(cluster: Cluster, directory: Path) -> list[list[str]]:
     """Return the commands that run etcd on the copies."""
     wait_for_voters(cluster)
     processes = cluster.list_processes()
+    wait_until(lambda: not any(scrape_metrics(process)["ipsecgw_controller_unstored_records"]
+                               for process in processes.values()
+                               if process["role"] == "controller"), "every session is stored")
     commands = []
     for name in STORE_MEMBERS:
         pid = processes[name]["pid"]
@@ -99,7 +102,8 @@ def test_deleted_sa_does_not_restart_at_zero(new_cluster: Cluster, tmp_path: Pat
         return cluster.run_json(f"tunnel show {site.tunnel_name}")
 
     site.check_round_trip()
-    first_node = str(show_tunnel()["node"])
+    wait_until(lambda: show_tunnel().get("fallback_node"), "the tunnel has a standby")
+    holders = [str(show_tunnel()[field]) for field in ("node", "fallback_node")]
     etcd_commands = copy_store_disks(cluster, tmp_path / "old")
 
     inner_packets = [build_udp_packet(OFFICE_HOST, CLOUD_HOST, os.urandom(8))
@@ -117,17 +121,18 @@ def test_deleted_sa_does_not_restart_at_zero(new_cluster: Cluster, tmp_path: Pat
     etcdctl_command = make_etcdctl_command(cluster)
     run_command([*etcdctl_command, "compact", advance_revision(etcdctl_command), "--physical"])
     kill_processes(cluster, "frontend-1")
+    if event == "failover":  # Only the store then has a session record, and that has the SA.
+        kill_processes(cluster, *holders)
     start_process(cluster, resources, "frontend-1")
     start_process(cluster, resources, "controller-1")
     frontend_log_path = cluster.state_directory / "logs" / "frontend-1.restarted.log"
     wait_until(lambda: "accepting IKE" in frontend_log_path.read_text(), "the front end listens")
     wait_until(lambda: cluster.try_command("tenant create after-rollback"), "the store is writable")
-    assert show_tunnel()["state"] == "up", "the store has the deleted SA again"
     if event == "move":
         wait_until(lambda: cluster.try_command(f"tunnel move {site.tunnel_name}"), "it has moved")
     else:
-        kill_processes(cluster, first_node)
-        wait_until(lambda: show_tunnel().get("node") not in (None, first_node), "it fails over")
+        wait_until(lambda: show_tunnel().get("node") not in (None, *holders), "it fails over")
+    wait_until(lambda: show_tunnel()["state"] == "down", "the deleted SA has left the store")
 
     for packet in inbound_packets:
         site.peer.socket.send(packet)

@@ -1,8 +1,10 @@
 #include "control_plane/shard/session_committer.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "control_plane/shard/testing/shard_cluster.h"
+#include "control_plane/shard/tunnel_session.h"
 
 namespace ipsecgw {
 namespace {
@@ -14,6 +16,7 @@ struct SessionCommitterTest : ::testing::Test, ShardCluster {
   SessionCommitterTest() { loop.run_for(1s); }
 
   void cut_off_store(std::size_t controller) {
+    controllers.at(controller)->context.is_store_reachable = false;
     controllers.at(controller)->store.set_call_policy([] {
       return MemoryStoreClient::CallBehavior{.is_request_lost = true, .timeout = 250ms};
     });
@@ -74,6 +77,32 @@ TEST_F(SessionCommitterTest, DeviceReconnectsRepeatedlyWithoutTheStore) {
     peer.start_handshake();
     ASSERT_TRUE(loop.run_until([&] { return have_same_child(1, peer); }, 5min)) << count;
   }
+}
+
+TEST_F(SessionCommitterTest, ResponseWaitsForAReachableStoreOnlyUntilATimeout) {
+  cut_off_store(0);
+  controllers[0]->context.is_store_reachable = true;
+  peer.rekey_child();
+  loop.run_for(TunnelSession::store_timeout - 10ms);
+  EXPECT_NE(get_node_record_id(0), first_record_id);
+  EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), 0);
+
+  loop.run_for(20ms);
+
+  EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), 1);
+}
+
+TEST_F(SessionCommitterTest, KnownIssueTunnelReturnsAfterACrashThatFollowsAnUnstoredIkeRekey) {
+  cut_off_store(0);
+  peer.run_step(&ike::Session::rekey_ike_sa);
+  loop.run_for(1min);
+  fail_node(0);
+  set_owner_state(0, proto::OWNER_STATE_LOST);
+  replace_controller();
+
+  const bool is_connected = loop.run_until([&] { return have_same_child(1, peer); }, 10s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_connected), "is_connected");
 }
 
 TEST_F(SessionCommitterTest, SuccessorReadsTheRecordFromTheOwner) {

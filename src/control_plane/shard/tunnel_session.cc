@@ -189,6 +189,7 @@ TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is
                             (timeout_permit_ && !timeout_permit_->is_granted);
   const TimePoint timeout_deadline = awaits_grant ? no_deadline : get_timeout_deadline(context);
   return std::min({is_proposal_delayed ? next_proposal_time_ : timeout_deadline, commit_deadline,
+                   store_deadline_ > context.current_time ? *store_deadline_ : no_deadline,
                    liveness_.get_deadline(),
                    probe_ && !is_output_delayed() ? probe_->get_deadline() : no_deadline});
 }
@@ -529,8 +530,20 @@ void TunnelSession::apply_effects(const TunnelContext& context, ike::Effects eff
   }
 }
 
+bool TunnelSession::poll_store_wait(const TunnelContext& context) {
+  if (held_datagrams_.empty()) return false;
+  const ControllerContext& controller = context.services.controller;
+  if (!controller.is_store_reachable || controller.store.get_diagnosis().is_full ||
+      !context.state.sessions.get_unstored_keys().contains(context.index)) {
+    return false;
+  }
+  if (!store_deadline_) store_deadline_ = context.current_time + store_timeout;
+  return context.current_time < *store_deadline_;
+}
+
 void TunnelSession::release_datagrams(const TunnelContext& context, bool is_sa_set_installed) {
   if (uncommitted_record_id_) return;
+  if (poll_store_wait(context)) return;
   for (HeldDatagram& held : std::exchange(held_datagrams_, {})) {
     if (held.must_install && !is_sa_set_installed) {
       held_datagrams_.push_back(std::move(held));
@@ -541,6 +554,7 @@ void TunnelSession::release_datagrams(const TunnelContext& context, bool is_sa_s
       send_datagram(context, held.datagram);
     }
   }
+  if (held_datagrams_.empty()) store_deadline_.reset();
 }
 
 void TunnelSession::send_datagram(const TunnelContext& context,

@@ -23,6 +23,9 @@ class TunnelSession {
   // Input is dropped while this many steps and datagrams wait. Its sender repeats it.
   // Fragments may exceed the limit by those of one message.
   static constexpr std::size_t max_backlog_size = 32;
+  // Datagrams wait this long at most for a reachable store to get their committed record. After a
+  // crash of the whole cluster, the stored IKE SAs then agree with the devices'.
+  static constexpr Duration store_timeout = 500ms;
 
   // Each queues steps for reconcile_records().
   void handle_message(const TunnelContext& context, const proto::ShardMessage& message);
@@ -87,6 +90,8 @@ class TunnelSession {
   void propose_session(const TunnelContext& context);
   void run_step(const TunnelContext& context, Step step);
   void apply_effects(const TunnelContext& context, ike::Effects effects);
+  // Returns whether the held datagrams must wait for the store.
+  [[nodiscard]] bool poll_store_wait(const TunnelContext& context);
   void release_datagrams(const TunnelContext& context, bool is_sa_set_installed);
   void send_datagram(const TunnelContext& context, const ike::Datagram& datagram) const;
 
@@ -106,6 +111,7 @@ class TunnelSession {
   Revision sa_init_revision_ = 0;  // Of the latest handshake. Another mirror may have been ahead.
   std::list<Step> uncommitted_message_steps_;  // The latest ones.
   std::vector<HeldDatagram> held_datagrams_;
+  std::optional<TimePoint> store_deadline_;  // Of held_datagrams_.
   SessionCommitter committer_;
   TimePoint next_proposal_time_;
 
