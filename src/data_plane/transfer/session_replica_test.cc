@@ -32,11 +32,12 @@ TEST(SessionReplicaTest, SelectsTheNewestCandidateWithoutAName) {
   EXPECT_EQ(replica.find_encrypted_record(20), "");
 }
 
-TEST(SessionReplicaTest, UnfinishedCommitIsReadableAndACandidateOfTheNextTenure) {
+TEST(SessionReplicaTest, UnfinishedCommitExcludesAnotherAndIsACandidateOfTheNextTenure) {
   SessionReplica replica;
   ASSERT_TRUE(replica.add_candidate(make_named_set(1, 10)));
   ASSERT_FALSE(replica.select_record(10));
   ASSERT_TRUE(replica.accept_proposal(make_named_set(2, 20, 10)));
+  EXPECT_FALSE(replica.accept_proposal(make_named_set(3, 30, 10)));
   EXPECT_EQ(replica.find_encrypted_record(10), "10");
   EXPECT_EQ(replica.find_encrypted_record(20), "20");
 
