@@ -3,6 +3,8 @@ PYTHON := /usr/bin/python3
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 FORMATTED_FILES = $(shell find proto scripts src tools -name '*.cc' -o -name '*.h' -o -name '*.proto')
 GUEST_IMAGE := build/guest/initramfs.cpio
+# Where scripts/build-third-party.sh puts its results. Checkouts may share it.
+export IPSECGW_THIRD_PARTY ?= $(CURDIR)/build/third_party
 PREFIX := /usr/local
 PREVIOUS_RELEASE := 099c18dc31b11c8510dab038070c89912a378170
 FUZZ_SECONDS := 600
@@ -11,7 +13,8 @@ TIDY_PLUGIN := build/skip_system_headers.so
 STEP_DURATIONS := build/test-durations.txt
 DATA_PATH_OPTION := $(if $(DATA_PATH),--data-path=$(DATA_PATH))
 # The stores of the tests are in memory, because a busy disk stalls etcd for seconds.
-PYTEST := $(AS_ROOT) env PYTEST_DEBUG_TEMPROOT=/dev/shm $(PYTHON) -B -m pytest \
+PYTEST := $(AS_ROOT) env PYTEST_DEBUG_TEMPROOT=/dev/shm \
+  IPSECGW_THIRD_PARTY=$(IPSECGW_THIRD_PARTY) $(PYTHON) -B -m pytest \
   --numprocesses $$(($$(nproc) / 2)) --dist loadgroup
 
 .PHONY: build demo test test-packages lint unit-test end-to-end-test fuzz format clean
@@ -19,7 +22,7 @@ PYTEST := $(AS_ROOT) env PYTEST_DEBUG_TEMPROOT=/dev/shm $(PYTHON) -B -m pytest \
 .PHONY: acceptance audit bench bench-build interop interop-build
 .PHONY: installable-files install package previous-release
 .PHONY: quick-lint clang-tidy release-build release-test asan-build asan-test end-to-end-build
-.PHONY: tsan-build guest-image
+.PHONY: tsan-build guest-image openssl strongswan
 ifndef ALLOW_PARALLEL
 .NOTPARALLEL:
 endif
@@ -38,7 +41,7 @@ installable-files: build
 install: installable-files
 	cmake --install build/release --component programs --strip --prefix $(PREFIX)
 
-package: installable-files
+package: openssl installable-files
 	scripts/install-packages.sh package
 	rm -rf build/package
 	cpack --config build/release/CPackConfig.cmake -B build/package
@@ -51,7 +54,7 @@ test:
 	  status=$$?; cat $(STEP_DURATIONS); exit $$status
 
 # Each chain is a series of steps that share a build directory.
-PARALLEL_CHAINS := release-chain asan-chain tsan-chain
+PARALLEL_CHAINS := release-chain asan-chain tsan-chain third-party-chain
 .PHONY: $(PARALLEL_CHAINS)
 
 release-chain:
@@ -63,6 +66,17 @@ asan-chain:
 
 tsan-chain:
 	@$(MAKE) ALLOW_PARALLEL= step-quick-lint step-tsan-build step-guest-image
+
+third-party-chain:
+	@$(MAKE) ALLOW_PARALLEL= step-openssl step-strongswan
+
+# `make build` only warns if it cannot have an OpenSSL with ML-KEM.
+openssl:
+	scripts/install-packages.sh build
+	pkgconf --atleast-version=3.5 libcrypto || scripts/build-third-party.sh openssl
+
+strongswan: test-packages
+	scripts/build-third-party.sh strongswan
 
 # Makes one target, and prints its duration.
 step-%:
@@ -145,7 +159,7 @@ end-to-end-test: end-to-end-build
 	$(PYTEST) -m "not exclusive and not acceptance"
 	$(PYTEST) -m "exclusive and not acceptance" --numprocesses 0
 
-interop-build: test-packages build guest-image
+interop-build: test-packages openssl build guest-image strongswan
 
 guest-image: $(GUEST_IMAGE)
 	scripts/install-packages.sh interop

@@ -38,4 +38,8 @@ set(CPACK_DEBIAN_PACKAGE_DEPENDS
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "bird2, curl, iproute2, keepalived")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA
     ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
+if(TARGET ml_kem_provider)
+  set(CPACK_OPENSSL_VERSION_FILE ${PROJECT_BINARY_DIR}/src/shared/crypto/libml_kem_provider.version)
+  set(CPACK_PROJECT_CONFIG_FILE ${CMAKE_CURRENT_SOURCE_DIR}/static_openssl.cmake)
+endif()
 include(CPack)

@@ -11,7 +11,7 @@ from harness.namespace_site import NamespaceSite
 from harness.office import probe_path
 from harness.pki import Credential, create_authority, issue_credential, write_file
 from harness.process import wait_until
-from harness.strongswan import PLUGINS, run_strongswan
+from harness.strongswan import DEBIAN_STRONGSWAN, PLUGINS, run_strongswan
 
 ENDPOINT = "acme/prod"
 ADDRESS_POOL = "10.1.0.128/25"
@@ -90,6 +90,7 @@ class Laptop:
     def __init__(self, endpoint: RemoteEndpoint, authentication: str, name: str = "alice",
                  common_name: str = "", namespace: NetworkNamespace | None = None) -> None:
         self.user = f"acme/{name}"
+        self.installation = DEBIAN_STRONGSWAN
         self._endpoint = endpoint
         self._authentication = authentication
         self._directory = Path(tempfile.mkdtemp(prefix=name, dir=endpoint.site.directory))
@@ -130,7 +131,8 @@ class Laptop:
             child_settings=child_settings, password=password.encode().hex(), name=self._name,
             gateway_id=self._endpoint.gateway_id, typed_name=typed_name or self._name)
         self.daemon = self._daemon_resources.enter_context(run_strongswan(
-            self._namespace, config, self._directory, DAEMON_SETTINGS + daemon_settings))
+            self._namespace, config, self._directory, DAEMON_SETTINGS + daemon_settings,
+            self.installation))
 
     def kill_daemon(self) -> None:
         self._daemon_resources.close()

@@ -13,7 +13,7 @@ from harness.host_traffic import PING_REPLY_PATTERN
 from harness.namespace import NetworkNamespace
 from harness.namespace_site import VTEP_ADDRESS, NamespaceSite
 from harness.process import run_in_background, wait_until
-from harness.strongswan import run_strongswan
+from harness.strongswan import DEBIAN_STRONGSWAN, run_strongswan
 
 OFFICE_HOSTS = [OFFICE_HOST, "10.1.1.1", "10.1.2.1"]
 CLOUD_HOSTS = [CLOUD_HOST, "10.2.2.1"]
@@ -74,6 +74,7 @@ class Office:
         self.resources = resources
         self.tunnel = f"acme/{name}"
         self.namespace = namespace or site.office
+        self.installation = DEBIAN_STRONGSWAN
         self._cluster = site.cluster
         self.directory = Path(tempfile.mkdtemp(prefix=name, dir=site.directory))
         self._cluster.run_json(f"tunnel create {self.tunnel}",
@@ -109,7 +110,8 @@ class Office:
 
     def start_device(self, config: str, daemon_settings: str = "") -> None:
         self.device = self._device_resources.enter_context(
-            run_strongswan(self.namespace, config, self.directory, daemon_settings=daemon_settings))
+            run_strongswan(self.namespace, config, self.directory, daemon_settings,
+                           self.installation))
 
     def connect_device(self, daemon_settings: str = "", **settings: str) -> None:
         self.start_device(self.get_device_config(**settings), daemon_settings)

@@ -1,12 +1,14 @@
 """An unmodified strongSwan with user-space ESP, in a network namespace."""
 
 import contextlib
+import os
 import re
 from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
 
 from harness.namespace import NetworkNamespace
-from harness.process import run_command, run_in_background, wait_until
+from harness.process import REPOSITORY_DIRECTORY, run_command, run_in_background, wait_until
 
 PLUGINS = ("random nonce pem pkcs1 pkcs8 x509 constraints openssl kdf kernel-libipsec "
            "kernel-netlink socket-default vici")
@@ -33,17 +35,34 @@ mkdir -p "$1/swanctl"
 touch "$1/swanctl/swanctl.conf"
 mount --bind "$1/swanctl" /etc/swanctl
 mount --bind "$1/swanctl.conf" /etc/swanctl/swanctl.conf
-exec /usr/lib/ipsec/charon
+exec "$2"
 """
 
 
+@dataclass(frozen=True)
+class Installation:
+    charon: Path
+    swanctl: Path
+    daemon_settings: str = ""
+
+
+DEBIAN_STRONGSWAN = Installation(Path("/usr/lib/ipsec/charon"), Path("/usr/sbin/swanctl"))
+# It has ML-KEM. `make strongswan` builds it.
+STRONGSWAN_6_DIRECTORY = Path(
+    os.environ.get("IPSECGW_THIRD_PARTY", REPOSITORY_DIRECTORY / "build/third_party"), "strongswan")
+STRONGSWAN_6 = Installation(STRONGSWAN_6_DIRECTORY / "libexec/ipsec/charon",
+                            STRONGSWAN_6_DIRECTORY / "sbin/swanctl",
+                            f"load = {PLUGINS} ml md4 des eap-identity eap-mschapv2")
+
+
 class StrongSwan:
-    def __init__(self, pid: int) -> None:
+    def __init__(self, pid: int, installation: Installation = DEBIAN_STRONGSWAN) -> None:
         self.pid = pid
+        self._installation = installation
 
     def run_swanctl(self, arguments: str) -> str:
-        return run_command(["nsenter", f"--target={self.pid}", "--mount", "--net", "swanctl",
-                            *arguments.split()]).stdout
+        return run_command(["nsenter", f"--target={self.pid}", "--mount", "--net",
+                            self._installation.swanctl, *arguments.split()]).stdout
 
     def list_sa_ids(self, state: str, filter_arguments: str = "") -> list[int]:
         """Return the unique ID of each SA in state."""
@@ -53,20 +72,22 @@ class StrongSwan:
 
 @contextlib.contextmanager
 def run_strongswan(namespace: NetworkNamespace, swanctl_config: str,
-                   directory: Path, daemon_settings: str = "") -> Iterator[StrongSwan]:
+                   directory: Path, daemon_settings: str = "",
+                   installation: Installation = DEBIAN_STRONGSWAN) -> Iterator[StrongSwan]:
     """Start the daemon with its files in directory, and load swanctl_config.
 
     directory/swanctl becomes /etc/swanctl. daemon_settings overrides lines of the charon section.
     """
-    (directory / "strongswan.conf").write_text(f"{DAEMON_CONFIG}charon {{\n{daemon_settings}\n}}\n")
+    (directory / "strongswan.conf").write_text(
+        f"{DAEMON_CONFIG}charon {{\n{daemon_settings}\n{installation.daemon_settings}\n}}\n")
     (directory / "swanctl.conf").write_text(swanctl_config)
     log_path = directory / "charon.log"
     command = [*namespace.command_prefix, "unshare", "--mount", "sh", "-ec", START_SCRIPT, "sh",
-               directory]
+               directory, installation.charon]
     with run_in_background(command, log_path) as daemon:
         wait_until(lambda: daemon.poll() is not None or "worker threads" in log_path.read_text(),
                    "charon has started")
         assert daemon.poll() is None, log_path.read_text()
-        strongswan = StrongSwan(daemon.pid)
+        strongswan = StrongSwan(daemon.pid, installation)
         strongswan.run_swanctl("--load-all")
         yield strongswan

@@ -25,7 +25,8 @@ ike::Policy make_policy(const TunnelConfig& config) {
       .remote_prefixes = {config.network.prefix},
       .ike = {.ciphers = {profile.ike_cipher},
               .groups = {profile.dh_group},
-              .forces_encapsulation = false},
+              .forces_encapsulation = false,
+              .kems = {profile.kem}},
       .esp = {.ciphers = {profile.esp_cipher},
               .integrity_algorithms = {profile.esp_hash},
               .esn_modes = {profile.uses_esn ? ike::Esn::enabled : ike::Esn::disabled},
@@ -33,6 +34,7 @@ ike::Policy make_policy(const TunnelConfig& config) {
       .child_lifetime = starts_rekeys ? std::optional(profile.lifetimes.child) : std::nullopt,
       .ike_lifetime = starts_rekeys ? std::optional(profile.lifetimes.ike) : std::nullopt,
       .liveness_interval = profile.liveness_interval};
+  if (profile.kem != ike::Kem::none) policy.esp.kems = {profile.kem, ike::Kem::none};
   if (profile.retransmission == Retransmission::strongswan) {
     policy.retransmission_timeout = 4s;
     policy.set_request_timeout(165s);

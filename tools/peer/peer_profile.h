@@ -29,6 +29,7 @@ struct PeerProfile {
   ike::Integrity esp_hash = ike::Integrity::hmac_sha256;  // For AES-CBC.
   ike::Cipher ike_cipher = ike::Cipher::aes_256_gcm;
   ike::DhGroup dh_group = ike::DhGroup::x25519;
+  ike::Kem kem = ike::Kem::none;  // For IKE SAs, and for children with PFS.
   bool uses_pfs = true;
   bool uses_esn = false;
   unsigned replay_window = 32;

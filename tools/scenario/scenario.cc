@@ -40,6 +40,7 @@ NamedProfile read_profile(FieldReader& reader) {
   read_override(reader, "ike_cipher", make_algorithm_parser(ike_choices.ciphers),
                 profile.ike_cipher);
   read_override(reader, "dh_group", make_algorithm_parser(ike_choices.groups), profile.dh_group);
+  read_override(reader, "kem", make_algorithm_parser(ike::list_supported_kems()), profile.kem);
   read_override(reader, "pfs", parse_boolean, profile.uses_pfs);
   read_override(reader, "esn", parse_boolean, profile.uses_esn);
   read_override(reader, "replay_window", IntegerParser<unsigned>{1, 4096}, profile.replay_window);

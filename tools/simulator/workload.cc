@@ -58,7 +58,10 @@ TunnelOptions Workload::sample_tunnel_options() {
   TunnelOptions options;
   peer::PeerProfile& profile = options.profile;
   profile.esp_cipher = sampler_.sample_value({ike::Cipher::aes_128_gcm, ike::Cipher::aes_256_gcm});
-  profile.uses_pfs = sampler_.sample_bool(0.2);
+  if (sampler_.sample_bool(0.25) && crypto::check_ml_kem_support()) {
+    profile.kem = sampler_.sample_bool(0.5) ? ike::Kem::ml_kem_768 : ike::Kem::ml_kem_1024;
+  }
+  profile.uses_pfs = sampler_.sample_bool(profile.kem == ike::Kem::none ? 0.2 : 0.6);
   profile.uses_esn = sampler_.sample_bool();
   profile.is_behind_nat = sampler_.sample_bool();
   profile.rekey_initiator =

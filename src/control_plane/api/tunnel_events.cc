@@ -30,6 +30,15 @@ struct Advice {
 
 constexpr auto advice_table = std::to_array<Advice>({
     {"wrong_key", "Give the device the pre-shared key that `tunnel device-config` prints."},
+    {"wrong_ppk",
+     "Give the device the ppk and the other credentials that `tunnel device-config` prints."},
+    {"ppk_missing", "Give the device the tunnel's ppk and ppk_id, or remove the ppk."},
+    {"unexpected_ppk",
+     "Set the device's key with `tunnel update --ppk-file`, or make it optional on the device. An "
+     "endpoint has no ppk."},
+    {"ml_kem_missing",
+     "Make the device offer ML-KEM-768 or ML-KEM-1024 as its one additional key exchange for IKE, "
+     "or set post_quantum to preferred."},
     {"ikev1", "Set the device to IKEv2."},
     {"unexpected_certificate",
      "Make the device use the pre-shared key, or set the tunnel's authentication to certificate."},

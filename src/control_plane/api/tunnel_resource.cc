@@ -166,8 +166,9 @@ Expected<void> get_device_config(ApiCall& call) {
     return call.send_json(
         {{"device", device}, {"file_name", file.file_name}, {"content", file.content}});
   }
+  ASSIGN_OR_RETURN(const SecretBytes ppk, decrypt_ppk(context.master_key, *tunnel));
   ASSIGN_OR_RETURN(const std::string content,
-                   render_swanctl_config(tenant, *tunnel, selectors, *group, psk));
+                   render_swanctl_config(tenant, *tunnel, selectors, *group, psk, ppk));
   return call.send_json(
       {{"device", "strongswan"}, {"file_name", "swanctl.conf"}, {"content", content}});
 }

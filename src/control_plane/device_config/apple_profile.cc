@@ -97,12 +97,16 @@ Expected<Json> make_sa_parameters(const std::string& protocol, const auto& polic
 
 Expected<Json> make_ike_settings(const ClientProfile& profile) {
   const proto::TunnelRecord& tunnel = profile.endpoint.tunnel_template();
-  ASSIGN_OR_RETURN(
-      const Json ike_parameters,
-      make_sa_parameters("ike", ike::make_ike_policy(tunnel), tunnel.ike_lifetime_seconds()));
+  ASSIGN_OR_RETURN(Json ike_parameters, make_sa_parameters("ike", ike::make_ike_policy(tunnel),
+                                                           tunnel.ike_lifetime_seconds()));
   ASSIGN_OR_RETURN(
       const Json child_parameters,
       make_sa_parameters("esp", ike::make_esp_policy(tunnel), tunnel.child_lifetime_seconds()));
+  if (tunnel.requires_ml_kem()) {
+    // Each element is one more exchange, and not an alternative.
+    ike_parameters["PostQuantumKeyExchangeMethods"] =
+        Json::array({static_cast<ike::TransformCode>(ike::Kem::ml_kem_768)});
+  }
   return Json{{"RemoteAddress", profile.get_gateway_address()},
               {"RemoteIdentifier", profile.endpoint.gateway_id()},
               {"AuthenticationMethod", "Certificate"},

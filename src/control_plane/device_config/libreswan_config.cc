@@ -264,6 +264,11 @@ Expected<std::string> render_libreswan_config(const proto::TenantRecord& tenant,
                                               const ike::TunnelSelectors& selectors,
                                               const proto::FrontendGroupRecord& group,
                                               ByteSpan psk) {
+  if (tunnel.requires_ml_kem() || !tunnel.encrypted_ppk().empty()) {
+    return make_field_error(ErrorCode::failed_precondition,
+                            tunnel.requires_ml_kem() ? "post_quantum" : "ppk",
+                            "the configuration for Libreswan does not support it; use strongswan");
+  }
   ike::IkePolicy ike_policy = ike::make_ike_policy(tunnel);
   ike::EspPolicy esp_policy = ike::make_esp_policy(tunnel);
   RETURN_IF_ERROR(remove_unsupported_groups(ike_policy.groups, "ike_groups"));

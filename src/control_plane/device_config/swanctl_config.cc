@@ -16,11 +16,11 @@ namespace ipsecgw {
 namespace {
 
 // Users' text cannot change the structure: names have a restricted alphabet, peer_id is an output
-// of ike::Identity::to_string(), and the PSK is in hexadecimal.
+// of ike::Identity::to_string(), and the keys are in hexadecimal.
 constexpr std::string_view swanctl_template =
     R"(# swanctl.conf for tunnel {tenant}/{name}. {notice}
 # Load it with: swanctl --load-all --file swanctl.conf
-{inside_notice}connections {{
+{ml_kem_notice}{inside_notice}connections {{
   {connection} {{
     version = 2
     remote_addrs = {gateway_address}
@@ -63,6 +63,23 @@ secrets {{
   }}
 }}
 )";
+
+constexpr std::string_view ppk_template = R"(    ppk_id = "{}"
+    ppk_required = yes
+)";
+
+constexpr std::string_view ppk_secrets_template = R"(
+# The post-quantum pre-shared key: keep this file private.
+secrets {{
+  ppk-{} {{
+    id = "{}"
+    secret = 0x{:02x}
+  }}
+}}
+)";
+
+constexpr std::string_view ml_kem_notice =
+    "# It needs strongSwan 6 with ML-KEM: the plugin ml, or another that has it.\n";
 
 constexpr std::string_view certificate_template = R"(    send_cert = always
     local {{
@@ -201,6 +218,8 @@ ike::EspPolicy make_device_esp_policy(const proto::TunnelRecord& tunnel) {
   ike::EspPolicy policy = ike::make_esp_policy(tunnel);
   if (policy.groups.size() > 1) std::erase(policy.groups, ike::DhGroup::none);
   policy.esn_modes.clear();
+  const bool uses_kem = tunnel.requires_ml_kem() && policy.groups.front() != ike::DhGroup::none;
+  policy.kems = uses_kem ? ike::make_ike_policy(tunnel).kems : std::vector{ike::Kem::none};
   return policy;
 }
 
@@ -209,16 +228,23 @@ ike::EspPolicy make_device_esp_policy(const proto::TunnelRecord& tunnel) {
 Expected<std::string> render_swanctl_config(const proto::TenantRecord& tenant,
                                             const proto::TunnelRecord& tunnel,
                                             const ike::TunnelSelectors& selectors,
-                                            const proto::FrontendGroupRecord& group, ByteSpan psk) {
+                                            const proto::FrontendGroupRecord& group, ByteSpan psk,
+                                            ByteSpan ppk) {
   const auto identities = TunnelIdentities::create(tenant, tunnel);
   if (!tunnel.uses_certificates() ||
       identities.device.type != ike::IdentityType::distinguished_name)
     RETURN_IF_ERROR(check_id_size("peer_id", identities.device));
   RETURN_IF_ERROR(check_id_size("gateway_certificate", identities.gateway));
-  return render_swanctl_connection(
-      tunnel, selectors, group,
+  SwanctlAuthentication authentication =
       tunnel.uses_certificates() ? format_certificate_authentication(tenant, tunnel, identities)
-                                 : format_psk_authentication(tunnel, identities, psk));
+                                 : format_psk_authentication(tunnel, identities, psk);
+  if (!ppk.empty()) {
+    const std::string& ppk_id = ike::get_ppk_id(tunnel);
+    authentication.sections.insert(0, fmt::format(ppk_template, ppk_id));
+    authentication.secrets +=
+        fmt::format(ppk_secrets_template, make_section_name(tunnel), ppk_id, fmt::join(ppk, ""));
+  }
+  return render_swanctl_connection(tunnel, selectors, group, authentication);
 }
 
 std::string render_swanctl_connection(const proto::TunnelRecord& tunnel,
@@ -236,12 +262,15 @@ std::string render_swanctl_connection(const proto::TunnelRecord& tunnel,
   std::vector<std::string> network_prefixes;
   std::ranges::transform(selectors.gateway_prefixes, std::back_inserter(network_prefixes),
                          &IpPrefix::to_string);
+  // strongSwan 5 refuses a file that names ML-KEM.
+  const ike::IkePolicy ike_policy = ike::omit_optional_kems(ike::make_ike_policy(tunnel));
   return fmt::format(
       fmt::runtime(swanctl_template), fmt::arg("tenant", tunnel.tenant()),
       fmt::arg("name", tunnel.name()), fmt::arg("connection", make_section_name(tunnel)),
       fmt::arg("gateway_address", to_ip_address(group.nat_t_endpoint().address()).to_string()),
       fmt::arg("port_settings", format_port_settings(group)),
-      fmt::arg("ike_proposals", format_swanctl_proposals(ike::make_ike_policy(tunnel))),
+      fmt::arg("ike_proposals", format_swanctl_proposals(ike_policy)),
+      fmt::arg("ml_kem_notice", tunnel.requires_ml_kem() ? ml_kem_notice : ""),
       fmt::arg("esp_proposals", format_swanctl_proposals(make_device_esp_policy(tunnel))),
       fmt::arg("ike_lifetime", tunnel.ike_lifetime_seconds()),
       fmt::arg("ike_margin", get_rekey_margin(tunnel.ike_lifetime_seconds())),

@@ -17,7 +17,7 @@ namespace ipsecgw {
                                                           const proto::TunnelRecord& tunnel,
                                                           const ike::TunnelSelectors& selectors,
                                                           const proto::FrontendGroupRecord& group,
-                                                          ByteSpan psk);
+                                                          ByteSpan psk, ByteSpan ppk);
 
 // The parts of a swanctl.conf that depend on the method.
 struct SwanctlAuthentication {

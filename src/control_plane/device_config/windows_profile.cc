@@ -153,6 +153,10 @@ std::string make_class_route_pattern(const ClientProfile& profile) {
 Expected<std::string> render_windows_profile(const ClientProfile& profile) {
   RETURN_IF_ERROR(profile.check_standard_ports());
   const proto::TunnelRecord& tunnel = profile.endpoint.tunnel_template();
+  if (tunnel.requires_ml_kem()) {
+    return make_field_error(ErrorCode::failed_precondition, "post_quantum",
+                            "the endpoint requires ML-KEM, which this device's settings lack");
+  }
   ASSIGN_OR_RETURN(const auto ike_arguments, format_ike_arguments(ike::make_ike_policy(tunnel)));
   ASSIGN_OR_RETURN(const auto esp_arguments, format_esp_arguments(ike::make_esp_policy(tunnel)));
   ASSIGN_OR_RETURN(const std::string instruction, format_instruction(profile));

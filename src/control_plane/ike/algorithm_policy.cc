@@ -1,9 +1,12 @@
 #include "control_plane/ike/algorithm_policy.h"
 
 #include <algorithm>
+#include <array>
 
 namespace ipsecgw::ike {
 namespace {
+
+constexpr std::array ml_kems{Kem::ml_kem_768, Kem::ml_kem_1024};
 
 template <typename SaPolicy>
 SaPolicy allow_weak_algorithms(SaPolicy policy) {
@@ -28,6 +31,7 @@ SaPolicy override_defaults(const proto::AlgorithmPolicy& record, const SaPolicy&
   override_list(record.ciphers(), widest.ciphers, policy.ciphers);
   override_list(record.hashes(), widest.integrity_algorithms, policy.integrity_algorithms);
   override_list(record.groups(), widest.groups, policy.groups);
+  policy.kems = list_supported_kems();
   return policy;
 }
 
@@ -43,6 +47,13 @@ IkePolicy derive_prfs(IkePolicy policy) {
 
 IkePolicy make_widest_ike_policy() { return derive_prfs(allow_weak_algorithms(IkePolicy())); }
 
+std::vector<Kem> list_supported_kems() {
+  std::vector<Kem> kems;
+  if (crypto::check_ml_kem_support()) kems.assign(ml_kems.begin(), ml_kems.end());
+  kems.push_back(Kem::none);
+  return kems;
+}
+
 std::vector<IkePolicy> list_ike_policies_with_one_weak_algorithm() {
   const IkePolicy widest = make_widest_ike_policy();
   return {{.groups = widest.groups},
@@ -56,11 +67,20 @@ EspPolicy make_widest_esp_policy() {
 }
 
 IkePolicy make_ike_policy(const proto::TunnelRecord& tunnel) {
-  return derive_prfs(override_defaults(tunnel.ike_algorithms(), make_widest_ike_policy()));
+  IkePolicy policy =
+      derive_prfs(override_defaults(tunnel.ike_algorithms(), make_widest_ike_policy()));
+  // In a build without ML-KEM, every handshake of such a tunnel fails.
+  if (tunnel.requires_ml_kem()) policy.kems.assign(ml_kems.begin(), ml_kems.end());
+  policy.announces_ppk = !tunnel.encrypted_ppk().empty();
+  return policy;
 }
 
 EspPolicy make_esp_policy(const proto::TunnelRecord& tunnel) {
   return override_defaults(tunnel.esp_algorithms(), make_widest_esp_policy());
+}
+
+const std::string& get_ppk_id(const proto::TunnelRecord& tunnel) {
+  return tunnel.ppk_id().empty() ? tunnel.gateway_id() : tunnel.ppk_id();
 }
 
 std::vector<proto::EspCipher> list_esp_ciphers(const EspPolicy& policy) {

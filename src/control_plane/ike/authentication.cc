@@ -172,8 +172,19 @@ CertificateVerdict verify_certificate_auth(const TrustPolicy& trust, const IkeSa
       path.front(), compute_signed_octets(keys, transcript, invert_role(keys.local_role), id_body),
       peer_payloads.auth_body);
   if (signature_check) return summary;
+  if (keys.has_ppk) {
+    return make_unexpected(describe_failure(
+        "wrong_ppk", path.front(),
+        "is refused with the tunnel's ppk: " + signature_check.error().to_string()));
+  }
   return make_unexpected(describe_failure("certificate_invalid", path.front(),
                                           "is refused: " + signature_check.error().to_string()));
+}
+
+CertificateFailure describe_wrong_key(const Identity& identity, bool has_ppk) {
+  return {has_ppk ? "wrong_ppk" : "wrong_key",
+          fmt::format("{} did not authenticate with the tunnel's pre-shared key{}",
+                      identity.to_typed_string(), has_ppk ? " and ppk" : "")};
 }
 
 CertificateFailure describe_missing_certificate(const Identity& identity,
@@ -204,9 +215,7 @@ Verified<std::shared_ptr<const proto::CertificatePath>> authenticate_peer(
   const SecretBytes expected_body =
       compute_psk_auth(keys, transcript, invert_role(keys.local_role), id_body, policy.psk);
   if (!crypto::are_equal_in_constant_time(peer_payloads.auth_body, expected_body)) {
-    return make_unexpected(CertificateFailure{
-        "wrong_key", fmt::format("{} did not authenticate with the tunnel's pre-shared key",
-                                 identity.to_typed_string())});
+    return make_unexpected(describe_wrong_key(identity, keys.has_ppk));
   }
   return nullptr;
 }

@@ -26,6 +26,9 @@ using CertificateVerdict = Expected<proto::CertificatePath, CertificateFailure>;
 [[nodiscard]] CertificateFailure describe_missing_certificate(const Identity& identity,
                                                               const Payloads& peer_payloads);
 
+// For an AUTH payload that does not match the pre-shared key, together with the PPK if has_ppk.
+[[nodiscard]] CertificateFailure describe_wrong_key(const Identity& identity, bool has_ppk);
+
 // Succeeds if the peer's certificate has a valid and unrevoked path to an authority of trust, names
 // the identity in the peer's ID payload, and has the key that signed the AUTH payload.
 [[nodiscard]] CertificateVerdict verify_certificate_auth(const TrustPolicy& trust,

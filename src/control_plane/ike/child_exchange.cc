@@ -2,6 +2,7 @@
 #include "control_plane/ike/child_negotiation.h"
 #include "control_plane/ike/child_requests.h"
 #include "control_plane/ike/exchanges.h"
+#include "control_plane/ike/follow_up.h"
 #include "control_plane/ike/limits.h"
 
 namespace ipsecgw::ike {
@@ -14,7 +15,10 @@ void send_child_request(Transition& transition, IkeSa& sa, ChildOffer offer,
   sa.requested_child_origin = transition.context.child_origin;
   Payloads request;
   task.key_share.add_to_payloads(request);
-  EspPolicy policy = transition.policy.esp;
+  const bool peer_has_kem = sa.keys.suite.kem != Kem::none ||
+                            (rekeyed_child != nullptr && rekeyed_child->suite.kem != Kem::none);
+  EspPolicy policy =
+      peer_has_kem ? transition.policy.esp : omit_optional_kems(transition.policy.esp);
   // If Libreswan selects a group other than that of the key share, it answers INVALID_SYNTAX, which
   // ends the IKE SA. So a request for an additional child, whose group is unknown, offers only one.
   if (rekeyed_child == nullptr) {
@@ -51,7 +55,8 @@ Negotiated<ChildSa*> find_rekeyed_child(SessionState& state, const IkeSa& sa,
 }
 
 Negotiated<ChildSa*> accept_child_response(Transition& transition, const IkeSa& sa,
-                                           const CreateChildTask& task, const Payloads& response) {
+                                           const CreateChildTask& task, const Payloads& response,
+                                           SecretBytes kem_secret) {
   ChildConstraints constraints{Role::initiator, sa.chain_id, task.child_offer.selectors,
                                task.key_share.group, task.rekeyed_child_id};
   Negotiated<ChildTerms> terms = negotiate_child(transition, constraints, response);
@@ -66,7 +71,8 @@ Negotiated<ChildSa*> accept_child_response(Transition& transition, const IkeSa& 
   if (!terms) return make_unexpected(terms.error());
   KeyShare share = task.key_share;
   share.group = terms->selection.suite.group;  // The peer may have declined PFS.
-  ASSIGN_OR_RETURN(const KeyAgreement agreement, agree_on_keys(share, Role::initiator, response));
+  ASSIGN_OR_RETURN(KeyAgreement agreement, agree_on_keys(share, Role::initiator, response));
+  agreement.kem_secret = std::move(kem_secret);
   return &add_child(transition, sa, *terms, task.child_offer.inbound_spi, agreement);
 }
 
@@ -182,6 +188,48 @@ bool retry_with_next_group(Transition& transition, IkeSa& sa, const CreateChildT
   return true;
 }
 
+void handle_response_failure(Transition& transition, IkeSa& sa, const CreateChildTask& task,
+                             const Failure& failure) {
+  if (failure.is_fatal()) return transition.reject_malformed_response(sa, failure);
+  handle_failure(transition, sa, task, failure);
+}
+
+// The peer has created the child. response is that of CREATE_CHILD_SA.
+void complete_child_task(Transition& transition, IkeSa& sa, const CreateChildTask& task,
+                         const Payloads& response, SecretBytes kem_secret) {
+  const auto child = accept_child_response(transition, sa, task, response, std::move(kem_secret));
+  if (!child) {
+    if (!child.error().is_fatal())
+      delete_rejected_child(transition, sa.chain_id, task.child_offer.inbound_spi);
+    handle_response_failure(transition, sa, task, child.error());
+  } else if (task.rekeyed_child_id == 0) {
+    complete_creation(transition, sa, task, **child);
+  } else {
+    complete_rekey(transition, task, {task.key_share.nonce, response.nonce}, **child);
+  }
+}
+
+Negotiated<void> check_child_exchange_allowed(const IkeSa& sa) {
+  if (sa.lifecycle.is_established() && sa.find_task<RekeyIkeTask>() == nullptr) return {};
+  return make_failure(NotifyType::temporary_failure, "the IKE SA is being rekeyed or deleted");
+}
+
+// old_child is null for an additional child.
+void add_requested_child(Transition& transition, IkeSa& sa, const ChildTerms& terms,
+                         Spi inbound_spi, ChildSa* old_child, const KeyAgreement& agreement) {
+  const ChildSa& child = add_child(transition, sa, terms, inbound_spi, agreement);
+  report_child(transition,
+               old_child != nullptr ? EventKind::child_rekeyed : EventKind::child_created,
+               Side::peer, child);
+  if (old_child != nullptr) {
+    transition.mark_replaced(old_child->lifecycle);
+    old_child->successor_id = child.id;
+  } else {
+    await_peer_creations(transition);
+  }
+  sa.last_response_child_id = child.id;
+}
+
 }  // namespace
 
 void start_child_creation(Transition& transition, IkeSa& sa) {
@@ -215,9 +263,7 @@ void start_child_rekey(Transition& transition, IkeSa& sa, ChildSa& child) {
 
 Negotiated<Payloads> answer_child_request(Transition& transition, IkeSa& sa,
                                           const Payloads& request) {
-  if (!sa.lifecycle.is_established() || sa.find_task<RekeyIkeTask>() != nullptr) {
-    return make_failure(NotifyType::temporary_failure, "the IKE SA is being rekeyed or deleted");
-  }
+  RETURN_IF_ERROR(check_child_exchange_allowed(sa));
   ASSIGN_OR_RETURN(ChildSa* const old_child, find_rekeyed_child(transition.state, sa, request));
   ChildConstraints constraints{Role::responder, sa.chain_id,
                                get_policy_selectors(transition.policy), request.key_exchange.group};
@@ -230,34 +276,61 @@ Negotiated<Payloads> answer_child_request(Transition& transition, IkeSa& sa,
   auto* task = sa.find_task<CreateChildTask>();
   const bool is_collision =
       old_child != nullptr && task != nullptr && task->rekeyed_child_id == old_child->id;
+  if (is_collision && task->follow_up) {
+    return make_failure(NotifyType::temporary_failure, "the child's rekey awaits IKE_FOLLOWUP_KE");
+  }
   // Libreswan abandons its own rekey in a collision, so that one must have the lowest nonce.
   constexpr std::size_t zero_prefix_size = 4;
   if (is_collision) share.nonce.insert(share.nonce.begin(), zero_prefix_size, 0);
   ASSIGN_OR_RETURN(const KeyAgreement agreement, agree_on_keys(share, Role::responder, request));
+  if (is_collision) task->collision_nonce = agreement.nonces.get_lowest();
 
-  const ChildSa& child =
-      add_child(transition, sa, terms, allocate_inbound_spi(transition), agreement);
-  report_child(transition,
-               old_child != nullptr ? EventKind::child_rekeyed : EventKind::child_created,
-               Side::peer, child);
-  if (old_child != nullptr) {
-    transition.mark_replaced(old_child->lifecycle);
-    old_child->successor_id = child.id;
-    if (is_collision) task->collision_nonce = agreement.nonces.get_lowest();
-  } else {
-    await_peer_creations(transition);
-  }
-  sa.last_response_child_id = child.id;
+  const Spi inbound_spi = allocate_inbound_spi(transition);
   Payloads response;
   share.add_to_payloads(response);
-  add_child_answer(terms, child.inbound_spi, response);
+  add_child_answer(terms, inbound_spi, response);
+  if (terms.selection.suite.kem == Kem::none) {
+    add_requested_child(transition, sa, terms, inbound_spi, old_child, agreement);
+  } else {
+    const AcceptedChild accepted{terms.selection.suite, inbound_spi,
+                                 static_cast<Spi>(terms.selection.proposal.spi), terms.selectors,
+                                 constraints.rekeyed_child_id};
+    await_follow_up(transition, sa, {accepted, agreement}, response);
+  }
   return response;
+}
+
+Negotiated<void> complete_incomplete_sa(Transition& transition, IkeSa& sa,
+                                        const AcceptedChild& terms, const KeyAgreement& agreement) {
+  RETURN_IF_ERROR(check_child_exchange_allowed(sa));
+  ChildSa* old_child = transition.state.find_child(terms.rekeyed_child_id);
+  if (terms.rekeyed_child_id != 0 &&
+      (old_child == nullptr || !old_child->lifecycle.is_established())) {
+    return make_failure(NotifyType::temporary_failure, "the rekeyed child is being deleted");
+  }
+  if (get_rekey_selectors(transition.policy, {.selectors = terms.selectors}).is_empty()) {
+    return make_failure(NotifyType::ts_unacceptable, "{}", excluded_selectors_reason);
+  }
+  RETURN_IF_ERROR(check_child_limits(transition,
+                                     {.local_role = Role::responder,
+                                      .chain_id = sa.chain_id,
+                                      .rekeyed_child_id = terms.rekeyed_child_id},
+                                     terms.selectors));
+  add_requested_child(transition, sa, {{terms.suite, {.spi = terms.outbound_spi}}, terms.selectors},
+                      terms.inbound_spi, old_child, agreement);
+  return {};
 }
 
 void finish_task(Transition& transition, IkeSa& sa, const CreateChildTask& task,
                  const Response& response) {
   // Deleting the IKE SA deletes whatever the request created.
   if (!sa.lifecycle.is_established()) return;
+  if (task.follow_up) {
+    auto secret = finish_kem_exchange(task.follow_up->kem_share, response.payloads);
+    if (!secret) return handle_response_failure(transition, sa, task, secret.error());
+    return complete_child_task(transition, sa, task, task.follow_up->first_response,
+                               std::move(*secret));
+  }
   if (retry_with_requested_group(transition, sa, task, response) ||
       retry_with_next_group(transition, sa, task, response)) {
     return;
@@ -268,17 +341,18 @@ void finish_task(Transition& transition, IkeSa& sa, const CreateChildTask& task,
     handle_failure(transition, sa, task, acceptance.error());
     return;
   }
-  const auto child = accept_child_response(transition, sa, task, response.payloads);
-  if (!child && child.error().is_fatal()) {
-    transition.reject_malformed_response(sa, child.error());
-  } else if (!child) {
-    delete_rejected_child(transition, sa.chain_id, task.child_offer.inbound_spi);
-    handle_failure(transition, sa, task, child.error());
-  } else if (task.rekeyed_child_id == 0) {
-    complete_creation(transition, sa, task, **child);
-  } else {
-    complete_rekey(transition, task, {task.key_share.nonce, response.payloads.nonce}, **child);
+  const auto* peer_terms = sa.find_incomplete_terms<AcceptedChild>();
+  if (peer_terms != nullptr && peer_terms->rekeyed_child_id == task.rekeyed_child_id) {
+    discard_redundant_rekey(sa, task, response.payloads);
   }
+  const auto selection =
+      select_proposal(transition.policy.esp, response.payloads.proposals, task.key_share.group);
+  if (!selection || selection->suite.kem == Kem::none) {
+    return complete_child_task(transition, sa, task, response.payloads, {});
+  }
+  sa.requested_child_origin = transition.context.child_origin;  // This step chooses the KEM's key.
+  const auto start = start_follow_up(transition, sa, task, selection->suite.kem, response.payloads);
+  if (!start) handle_response_failure(transition, sa, task, start.error());
 }
 
 }  // namespace ipsecgw::ike

@@ -24,7 +24,10 @@ Negotiated<Selection<EspSuite>> select_child_proposal(const EspPolicy& policy,
                                                       std::vector<Proposal> proposals,
                                                       std::optional<DhGroup> offered_group) {
   if (offered_group) return select_proposal(policy, proposals, *offered_group);
-  for (Proposal& proposal : proposals) proposal.groups.clear();
+  for (Proposal& proposal : proposals) {
+    proposal.groups.clear();
+    proposal.additional_key_exchanges = {};
+  }
   return select_proposal(remove_groups(policy), proposals, DhGroup::none);
 }
 
@@ -54,7 +57,11 @@ void omit_excess_selectors(const SessionState& state, ChainId chain_id, ChildTer
 
 bool is_inbound_spi_used(const SessionState& state, Spi spi) {
   return std::ranges::count(state.children, spi, &ChildSa::inbound_spi) > 0 ||
-         std::ranges::count(state.ike_sas, spi, &IkeSa::get_pending_inbound_spi) > 0;
+         std::ranges::count(state.ike_sas, spi, &IkeSa::get_pending_inbound_spi) > 0 ||
+         std::ranges::any_of(state.ike_sas, [&](const IkeSa& sa) {
+           const auto* terms = sa.find_incomplete_terms<AcceptedChild>();
+           return terms != nullptr && terms->inbound_spi == spi;
+         });
 }
 
 }  // namespace
@@ -79,8 +86,8 @@ ChildSelectors get_rekey_selectors(const Policy& policy, const ChildSa& child) {
 // Rotation delays the reuse of an SPI, so a late packet of a deleted child matches no other.
 Spi allocate_inbound_spi(Transition& transition) {
   const SpiRange range = transition.policy.inbound_spis;
-  static_assert(max_established_ike_sa_count * (max_established_child_count + 1) +
-                    max_transient_ike_sa_count + max_transient_child_count <
+  static_assert(max_established_ike_sa_count * (max_established_child_count + 2) +
+                    2 * max_transient_ike_sa_count + max_transient_child_count <
                 SpiRange::min_count);
   IPSECGW_CHECK(range.count >= SpiRange::min_count, "inbound_spis.count={} is less than {}",
                 range.count, SpiRange::min_count);
@@ -166,7 +173,7 @@ ChildSa& add_child(Transition& transition, const IkeSa& sa, const ChildTerms& te
   lifecycle.phase_end_time = transition.context.wall_time + ChildSa::confirmation_timeout;
   const bool is_responder = agreement.local_role == Role::responder;
   ChildKeys keys = derive_child_keys(sa.keys, agreement.local_role, suite, agreement.shared_secret,
-                                     agreement.nonces);
+                                     agreement.nonces, agreement.kem_secret);
   return transition.state.children.emplace_back(ChildSa{
       .id = derive_child_id(keys, agreement.local_role),
       .chain_id = sa.chain_id,

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "control_plane/ike/exchanges.h"
+#include "control_plane/ike/follow_up.h"
 #include "control_plane/ike/message.h"
 #include "control_plane/ike/mobike.h"
 #include "control_plane/ike/outbound_selection.h"
@@ -42,6 +43,9 @@ Negotiated<Payloads> answer_request(Transition& transition, IkeSa& sa, const Hea
     Payloads response = answer_informational(transition, sa, request);
     if (sa.uses_mobike) answer_mobike_notifies(transition, sa, header, path, request, response);
     return response;
+  }
+  if (header.exchange_type == ExchangeType::ike_followup_ke) {
+    return answer_follow_up(transition, sa, request);
   }
   if (request.proposals.empty()) {
     return make_failure(NotifyType::invalid_syntax, "the SA payload is missing");
@@ -110,7 +114,7 @@ Expected<void> dispatch_request(Transition& transition, IkeSa& sa, const Header&
   if (sa.lifecycle.phase == SaPhase::lingering) {
     return make_error(ErrorCode::failed_precondition, "the IKE SA is deleted");
   }
-  if (header.exchange_type < ExchangeType::create_child_sa) {
+  if (header.is_in_handshake()) {
     return make_error(ErrorCode::failed_precondition, "the IKE SA is already authenticated");
   }
   adapt_max_message_size(datagram.payload, sa.max_message_size);
@@ -143,7 +147,7 @@ void process_response(Transition& transition, IkeSa& sa, const PayloadChain& cha
     close_ike_sa(transition, sa, "the peer answered with INVALID_SYNTAX");
     return;
   }
-  const Response response{std::move(*payloads), request.retry_count};
+  const Response response{std::move(*payloads), request.retry_count, chain};
   std::visit(
       [&]<typename T>(const T& task) {
         if constexpr (!std::is_same_v<T, LivenessTask> && !std::is_same_v<T, SaInitTask>) {

@@ -12,14 +12,17 @@ namespace ipsecgw::ike {
 // An authenticated response.
 struct Response {
   Payloads payloads;
-  unsigned retry_count = 0;  // That of its request.
+  unsigned retry_count = 0;   // That of its request.
+  const PayloadChain& chain;  // The encoded form of payloads.
 };
 
-// handshake.cc: IKE_SA_INIT and IKE_AUTH (section 1.2).
+// handshake.cc: IKE_SA_INIT and IKE_AUTH (section 1.2), and IKE_INTERMEDIATE between them.
 void start_sa_init(Transition& transition, const Path& ike_path, const Path& nat_t_path);
 // The response is not authenticated, so the task stays pending unless the response is usable.
 void handle_sa_init_response(Transition& transition, IkeSa& sa, const Header& header,
                              const Datagram& datagram);
+void finish_task(Transition& transition, IkeSa& sa, const IntermediateTask& task,
+                 const Response& response);
 void answer_auth(Transition& transition, const HalfOpenSa& half_open_sa, const Datagram& datagram);
 void answer_sign_in(Transition& transition, const HalfOpenSa& half_open_sa, ByteSpan first_request,
                     const Datagram& last_request, const AuthVerdict& verdict);
@@ -30,6 +33,10 @@ void start_child_creation(Transition& transition, IkeSa& sa);
 void start_child_rekey(Transition& transition, IkeSa& sa, ChildSa& child);
 [[nodiscard]] Negotiated<Payloads> answer_child_request(Transition& transition, IkeSa& sa,
                                                         const Payloads& request);
+// Creates the SA after IKE_FOLLOWUP_KE, unless an event since CREATE_CHILD_SA prevents that.
+[[nodiscard]] Negotiated<void> complete_incomplete_sa(Transition& transition, IkeSa& sa,
+                                                      const AcceptedChild& terms,
+                                                      const KeyAgreement& agreement);
 void finish_task(Transition& transition, IkeSa& sa, const CreateChildTask& task,
                  const Response& response);
 
@@ -37,6 +44,9 @@ void finish_task(Transition& transition, IkeSa& sa, const CreateChildTask& task,
 void start_ike_rekey(Transition& transition, IkeSa& sa);
 [[nodiscard]] Negotiated<Payloads> answer_ike_rekey(Transition& transition, IkeSa& sa,
                                                     const Payloads& request);
+[[nodiscard]] Negotiated<void> complete_incomplete_sa(Transition& transition, IkeSa& sa,
+                                                      const AcceptedIkeRekey& terms,
+                                                      const KeyAgreement& agreement);
 void finish_task(Transition& transition, IkeSa& sa, const RekeyIkeTask& task,
                  const Response& response);
 

@@ -17,6 +17,11 @@ void adapt_max_message_size(ByteSpan message, std::size_t& max_message_size) {
   max_message_size = std::min(max_message_size, std::max(message.size(), min_max_message_size));
 }
 
+std::vector<Bytes> EncryptedMessage::take_datagrams() {
+  later_fragments.insert(later_fragments.begin(), std::move(first_datagram));
+  return std::move(later_fragments);
+}
+
 EncryptedMessage encrypt_fragments(const IkeSaKeys& keys, const Header& header,
                                    const Payloads& payloads, std::size_t max_message_size,
                                    IvAllocator& iv_allocator, RandomSource& random) {

@@ -23,6 +23,8 @@ void adapt_max_message_size(ByteSpan message, std::size_t& max_message_size);
 struct EncryptedMessage {
   Bytes first_datagram;
   std::vector<Bytes> later_fragments;
+
+  [[nodiscard]] std::vector<Bytes> take_datagrams();
 };
 
 class IvAllocator;

@@ -2,9 +2,11 @@
 
 #include "control_plane/ike/encoding/wire.h"
 #include "control_plane/ike/fragmentation.h"
+#include "control_plane/ike/intermediate.h"
 #include "control_plane/ike/key_agreement.h"
 #include "control_plane/ike/message.h"
 #include "control_plane/ike/nat_detection.h"
+#include "control_plane/ike/ppk.h"
 #include "control_plane/ike/signature_auth.h"
 #include "control_plane/ike/step.h"
 
@@ -57,7 +59,7 @@ Negotiated<SaInitRequest> check_sa_init(const Header& header, const Datagram& da
   }
   if (cookie_rule) RETURN_IF_ERROR(check_cookie(*cookie_rule, request));
   ASSIGN_OR_RETURN(request.selection,
-                   select_proposal(policy, payloads.proposals, payloads.key_exchange.group));
+                   select_sa_init_proposal(policy, payloads, payloads.key_exchange.group));
   ASSIGN_OR_RETURN(
       request.uses_encapsulation,
       negotiate_encapsulation(header, datagram.path, payloads, policy.forces_encapsulation));
@@ -93,10 +95,28 @@ Bytes encode_sa_init_response(const SaInitRequest& request, const IkeSaKeys& key
   if (request.payloads.find_notify(NotifyType::signature_hash_algorithms) != nullptr) {
     response.notifies.push_back(make_signature_hash_notify());
   }
+  if (keys.suite.kem != Kem::none) {
+    response.notifies.push_back({NotifyType::intermediate_exchange_supported});
+  }
+  // The tunnel is unknown. If it has no PPK, a peer for which that is optional sends NO_PPK_AUTH.
+  if (request.payloads.find_notify(NotifyType::use_ppk) != nullptr) {
+    response.notifies.push_back({NotifyType::use_ppk});
+  }
   response.notifies.push_back({NotifyType::childless_ikev2_supported});
   // The tenant is unknown, so the request names no authority (RFC 4945, section 3.2.7.2).
   response.certificate_request.emplace();
   return encode_plain_message(header, response);
+}
+
+Expected<PayloadChain> decrypt_request(const IkeSaKeys& keys, ExchangeType exchange_type,
+                                       MessageId message_id, ByteSpan message) {
+  ASSIGN_OR_RETURN(const Header header, parse_header(message));
+  if (header.exchange_type != exchange_type || header.is_response ||
+      header.message_id != message_id) {
+    return make_error(ErrorCode::invalid_argument, "the header is not that of an {} request",
+                      exchange_type == ExchangeType::ike_auth ? "IKE_AUTH" : "IKE_INTERMEDIATE");
+  }
+  return decrypt_message(keys, message);
 }
 
 Negotiated<Payloads> parse_auth_payloads(const PayloadChain& chain) {
@@ -194,13 +214,43 @@ bool HalfOpenSa::is_retransmitted_request(ByteSpan message) const {
   return std::ranges::equal(message, transcript_.request);
 }
 
+Expected<void> HalfOpenSa::answer_intermediate(ByteSpan message, RandomSource& random) {
+  constexpr ExchangeType exchange_type = ExchangeType::ike_intermediate;
+  ASSIGN_OR_RETURN(const PayloadChain request,
+                   decrypt_request(keys_, exchange_type, intermediate_message_id, message));
+  Payloads response;
+  const auto secret = parse_payloads(request).and_then([&](const Payloads& payloads) {
+    return answer_kem_exchange(keys_.suite.kem, payloads, random, response);
+  });
+  if (!secret) response.notifies = {secret.error().notify};
+  IvAllocator iv_allocator(random);
+  const Header header =
+      make_header(keys_, exchange_type, intermediate_message_id, /*is_response=*/true);
+  intermediate_response_ =
+      encrypt_fragments(keys_, header, response, max_message_size_, iv_allocator, random)
+          .take_datagrams();
+  intermediate_material_ = keys_.material;
+  if (!secret) return make_error(ErrorCode::invalid_argument, "{}", secret.error().to_string());
+  complete_intermediate_exchange(request, encode_payloads(response, exchange_type), *secret, keys_,
+                                 transcript_);
+  return {};
+}
+
+bool HalfOpenSa::is_retransmitted_intermediate(ByteSpan message) const {
+  const auto fragment = find_fragment_position(message);
+  if (intermediate_response_.empty() || (fragment && fragment->number != 1)) return false;
+  IkeSaKeys keys = keys_;
+  keys.material = intermediate_material_;
+  return decrypt_request(keys, ExchangeType::ike_intermediate, intermediate_message_id, message)
+      .has_value();
+}
+
 Expected<PayloadChain> HalfOpenSa::decrypt_auth_request(ByteSpan message) const {
-  ASSIGN_OR_RETURN(const Header header, parse_header(message));
-  if (header.exchange_type != ExchangeType::ike_auth || header.is_response ||
-      header.message_id != auth_message_id) {
-    return make_error(ErrorCode::invalid_argument, "the header is not that of an IKE_AUTH request");
+  if (keys_.suite.kem != Kem::none && transcript_.intermediate_auth.empty()) {
+    return make_error(ErrorCode::failed_precondition, "the {} exchange has not taken place",
+                      to_string(keys_.suite.kem));
   }
-  return decrypt_message(keys_, message);
+  return decrypt_request(keys_, ExchangeType::ike_auth, keys_.get_auth_message_id(), message);
 }
 
 std::optional<Failure> HalfOpenSa::find_request_error(const Datagram& request) const {
@@ -230,15 +280,18 @@ Negotiated<void> HalfOpenSa::check_policy(const IkePolicy& policy) const {
                          parse_plain_message(transcript_.request).value().proposals);
 }
 
-bool HalfOpenSa::verify_psk(const AuthRequest& request, ByteSpan psk) const {
-  return crypto::are_equal_in_constant_time(
-      request.payloads.auth_body, compute_psk_auth(keys_, transcript_, Role::initiator,
-                                                   request.payloads.initiator_id_body, psk));
+bool HalfOpenSa::verify_psk(const AuthRequest& request, ByteSpan psk, ByteSpan ppk) const {
+  IkeSaKeys keys = keys_;
+  Payloads payloads{.auth_body = request.payloads.auth_body, .notifies = request.payloads.notifies};
+  return apply_responder_ppk(ppk, keys, payloads) &&
+         crypto::are_equal_in_constant_time(
+             payloads.auth_body, compute_psk_auth(keys, transcript_, Role::initiator,
+                                                  request.payloads.initiator_id_body, psk));
 }
 
 Bytes HalfOpenSa::make_auth_failure(RandomSource& random, const Notify& error) const {
   const Header header =
-      make_header(keys_, ExchangeType::ike_auth, auth_message_id, /*is_response=*/true);
+      make_header(keys_, ExchangeType::ike_auth, keys_.get_auth_message_id(), /*is_response=*/true);
   const Payloads response{.notifies = {error}};
   return encrypt_message(keys_, header, encode_payloads(response, header.exchange_type),
                          IvAllocator(random).allocate_iv(), random);

@@ -2,6 +2,7 @@
 //
 //   screen_sa_init()          cheap and stateless: syntax, cookie, proposal and group
 //   HalfOpenSa::create()      Diffie-Hellman, on any thread; send get_response()
+//   answer_intermediate()     ML-KEM, if the suite has it; send get_intermediate_response()
 //   read_auth_request()       the identities of IKE_AUTH, with which the caller finds the tunnel
 //   Session::accept_handshake()   in the process that owns the tunnel
 #pragma once
@@ -80,11 +81,25 @@ class HalfOpenSa {
   // request is a result of list_alternative_requests().
   void set_signed_request(Bytes request) { transcript_.request = std::move(request); }
 
+  // Whether the suite has a KEM, and no request for it has been answered.
+  [[nodiscard]] bool awaits_intermediate() const {
+    return keys_.suite.kem != Kem::none && intermediate_response_.empty();
+  }
+  // Requires awaits_intermediate(), which stays true unless message is a whole IKE_INTERMEDIATE
+  // request under this SA's keys. If such a request fails, the response is a refusal, and no
+  // IKE_AUTH request is read.
+  [[nodiscard]] Expected<void> answer_intermediate(ByteSpan message, RandomSource& random);
+  [[nodiscard]] const std::vector<Bytes>& get_intermediate_response() const {
+    return intermediate_response_;
+  }
+  // Whether message repeats the answered request, or its first fragment (RFC 7383, section 2.6.1).
+  [[nodiscard]] bool is_retransmitted_intermediate(ByteSpan message) const;
+
   // Fails unless message is a well-formed IKE_AUTH request under this SA's keys. Drop it then.
   [[nodiscard]] Expected<AuthRequest> read_auth_request(ByteSpan message) const;
   // Fails unless policy, which was unknown at IKE_SA_INIT, allows the selected suite.
   [[nodiscard]] Negotiated<void> check_policy(const IkePolicy& policy) const;
-  [[nodiscard]] bool verify_psk(const AuthRequest& request, ByteSpan psk) const;
+  [[nodiscard]] bool verify_psk(const AuthRequest& request, ByteSpan psk, ByteSpan ppk = {}) const;
   // Returns why an IKE_AUTH request under this SA's keys fails whatever its credentials: it is
   // malformed (RFC 7296, section 2.21.2) or has crossed a NAT that it prohibits.
   [[nodiscard]] std::optional<Failure> find_request_error(const Datagram& request) const;
@@ -115,6 +130,8 @@ class HalfOpenSa {
   Revision store_revision_ = 0;
   bool uses_encapsulation_ = false;
   std::size_t max_message_size_ = 0;
+  std::vector<Bytes> intermediate_response_;
+  SecretBytes intermediate_material_;  // Of the keys that protect that exchange.
 };
 
 }  // namespace ipsecgw::ike

@@ -1,16 +1,18 @@
-// IKE_SA_INIT and IKE_AUTH. The responder's IKE_SA_INIT is in half_open_sa.cc.
+// IKE_SA_INIT, IKE_INTERMEDIATE and IKE_AUTH. The responder's first two are in half_open_sa.cc.
 #include "control_plane/ike/authentication.h"
 #include "control_plane/ike/child_negotiation.h"
 #include "control_plane/ike/child_requests.h"
 #include "control_plane/ike/credentials.h"
 #include "control_plane/ike/encoding/wire.h"
 #include "control_plane/ike/exchanges.h"
+#include "control_plane/ike/intermediate.h"
 #include "control_plane/ike/limits.h"
 #include "control_plane/ike/message.h"
 #include "control_plane/ike/mobike.h"
 #include "control_plane/ike/nat_detection.h"
 #include "control_plane/ike/path_check.h"
 #include "control_plane/ike/policy_enforcement.h"
+#include "control_plane/ike/ppk.h"
 #include "control_plane/ike/signature_auth.h"
 
 namespace ipsecgw::ike {
@@ -35,8 +37,9 @@ void report_rejected_credential(Transition& transition, Side initiator,
 void report_establishment(Transition& transition, const IkeSa& sa, ByteSpan peer_id_body) {
   transition.report_event(
       EventKind::ike_sa_established, sa.keys.is_initiator() ? Side::local : Side::peer,
-      fmt::format("{} at {}, {}", decode_identity(peer_id_body).to_typed_string(),
-                  sa.path.remote.to_string(), sa.keys.suite.to_string()));
+      fmt::format("{} at {}, {}{}", decode_identity(peer_id_body).to_typed_string(),
+                  sa.path.remote.to_string(), sa.keys.suite.to_string(),
+                  sa.keys.has_ppk ? ", with the ppk" : ""));
 }
 
 void add_first_child(Transition& transition, const IkeSa& sa, const ChildTerms& terms,
@@ -56,6 +59,10 @@ void send_sa_init(Transition& transition, IkeSa& sa, SaInitTask task, unsigned r
   task.key_share.add_to_payloads(request);
   request.notifies.push_back({NotifyType::fragmentation_supported});
   request.notifies.push_back(make_signature_hash_notify());
+  if (policy.kems != std::vector{Kem::none}) {
+    request.notifies.push_back({NotifyType::intermediate_exchange_supported});
+  }
+  if (policy.announces_ppk) request.notifies.push_back({NotifyType::use_ppk});
   if (!task.cookie.empty()) request.notifies.push_back({NotifyType::cookie, task.cookie});
   sa.request.reset();
   transition.send_request(sa,
@@ -84,13 +91,14 @@ bool retry_sa_init(Transition& transition, IkeSa& sa, const Payloads& response) 
   return true;
 }
 
-void start_auth(Transition& transition, IkeSa& sa, Transcript transcript) {
+Negotiated<void> start_auth(Transition& transition, IkeSa& sa, Transcript transcript) {
   const Policy& policy = transition.policy;
   Payloads request;
   // remote_id may list the attributes of a distinguished name in another order than the peer does.
   if (policy.remote_id.type != IdentityType::distinguished_name) {
     request.responder_id_body = encode_identity(policy.remote_id);
   }
+  RETURN_IF_ERROR(add_initiator_ppk(policy, transcript, sa.keys, request));
   add_local_authentication(policy, sa.keys, transcript, /*request=*/nullptr, request);
   if (policy.trust) request.certificate_request = make_certificate_request(*policy.trust);
   if (policy.sends_initial_contact && transition.state.find_newest_usable_ike_sa() == nullptr) {
@@ -101,6 +109,26 @@ void start_auth(Transition& transition, IkeSa& sa, Transcript transcript) {
   add_child_offer(policy.esp, task.child_offer, std::nullopt, request);
   sa.request.reset();
   transition.send_encrypted_request(sa, ExchangeType::ike_auth, request, std::move(task));
+  return {};
+}
+
+Negotiated<void> start_intermediate(Transition& transition, IkeSa& sa, Transcript transcript) {
+  constexpr ExchangeType exchange_type = ExchangeType::ike_intermediate;
+  Payloads request;
+  ASSIGN_OR_RETURN(KemShare share,
+                   start_kem_exchange(sa.keys.suite.kem, transition.context.random, request));
+  sa.request.reset();
+  transition.send_encrypted_request(sa, exchange_type, request,
+                                    IntermediateTask{std::move(transcript), std::move(share),
+                                                     encode_payloads(request, exchange_type)});
+  return {};
+}
+
+// The peer has no authenticated state, so it needs no DELETE.
+void abort_handshake(Transition& transition, IkeSa& sa, const Failure& failure) {
+  transition.report_failure(Side::local, failure);
+  sa.lifecycle.phase = SaPhase::closed;
+  transition.effects.must_store = true;
 }
 
 Negotiated<void> accept_sa_init_response(Transition& transition, IkeSa& sa, const Header& header,
@@ -112,7 +140,7 @@ Negotiated<void> accept_sa_init_response(Transition& transition, IkeSa& sa, cons
   if (header.responder_spi == 0) {
     return make_failure(NotifyType::invalid_syntax, "the responder's SPI is zero");
   }
-  ASSIGN_OR_RETURN(const auto selection, select_proposal(policy, response.proposals, group));
+  ASSIGN_OR_RETURN(const auto selection, select_sa_init_proposal(policy, response, group));
   ASSIGN_OR_RETURN(sa.uses_encapsulation, negotiate_encapsulation(header, datagram.path, response,
                                                                   policy.forces_encapsulation));
   ASSIGN_OR_RETURN(const KeyAgreement agreement,
@@ -122,8 +150,10 @@ Negotiated<void> accept_sa_init_response(Transition& transition, IkeSa& sa, cons
   sa.keys.derive_material(agreement.shared_secret, agreement.nonces, nullptr);
   sa.max_message_size = negotiate_max_message_size(response);
   if (sa.uses_encapsulation) sa.path = task.nat_t_path;
-  start_auth(transition, sa, {sa.request->message, datagram.payload, agreement.nonces});
-  return {};
+  Transcript transcript{sa.request->message, datagram.payload, agreement.nonces};
+  return selection.suite.kem == Kem::none
+             ? start_auth(transition, sa, std::move(transcript))
+             : start_intermediate(transition, sa, std::move(transcript));
 }
 
 Negotiated<void> accept_first_child(Transition& transition, const IkeSa& sa, const AuthTask& task,
@@ -198,7 +228,8 @@ std::optional<AuthRequest> read_new_handshake(Transition& transition,
   return std::move(*request);
 }
 
-void accept_auth_request(Transition& transition, const HalfOpenSa& half_open_sa,
+// keys are those of half_open_sa, with the PPK if there is one.
+void accept_auth_request(Transition& transition, const HalfOpenSa& half_open_sa, IkeSaKeys keys,
                          const AuthRequest& request, const Datagram& last_request,
                          AuthVerdict verdict) {
   const Path& path = last_request.path;
@@ -215,7 +246,7 @@ void accept_auth_request(Transition& transition, const HalfOpenSa& half_open_sa,
   const bool is_reopened =
       transition.state.is_at_ike_sa_limit() &&
       transition.state.eviction_history.is_looping(transition.context.current_time);
-  IkeSa& sa = transition.add_ike_sa(half_open_sa.get_local_spi(), half_open_sa.get_keys(), path,
+  IkeSa& sa = transition.add_ike_sa(half_open_sa.get_local_spi(), std::move(keys), path,
                                     half_open_sa.uses_encapsulation());
   // The keys prove only that the peer receives at the address of its IKE_SA_INIT.
   if (const Path& proven_path = half_open_sa.get_sa_init_path();
@@ -254,7 +285,7 @@ void start_sa_init(Transition& transition, const Path& ike_path, const Path& nat
   sa.keys.initiator_spi = generate_nonzero_id(random);
   sa.chain_id = sa.keys.initiator_spi;
   sa.path = ike_path;
-  sa.next_local_message_id = auth_message_id;
+  sa.next_local_message_id = 1;
   sa.requested_child_origin = transition.context.child_origin;
   send_sa_init(transition, sa,
                {.key_share = KeyShare::generate(transition.policy.ike.groups.front(), random),
@@ -272,18 +303,31 @@ void handle_sa_init_response(Transition& transition, IkeSa& sa, const Header& he
   if (retry_sa_init(transition, sa, *response)) return;
   if (const auto result = accept_sa_init_response(transition, sa, header, datagram, *response);
       !result) {
-    transition.report_failure(Side::local, result.error());
-    sa.lifecycle.phase = SaPhase::closed;
-    transition.effects.must_store = true;
+    abort_handshake(transition, sa, result.error());
   }
 }
 
+void finish_task(Transition& transition, IkeSa& sa, const IntermediateTask& task,
+                 const Response& response) {
+  const auto result = finish_kem_exchange(task.kem_share, response.payloads)
+                          .and_then([&](const SecretBytes& secret) {
+                            Transcript transcript = task.transcript;
+                            complete_intermediate_exchange(task.request, response.chain, secret,
+                                                           sa.keys, transcript);
+                            return start_auth(transition, sa, std::move(transcript));
+                          });
+  if (!result) abort_handshake(transition, sa, result.error());
+}
+
 void answer_auth(Transition& transition, const HalfOpenSa& half_open_sa, const Datagram& datagram) {
-  const auto request = read_new_handshake(transition, half_open_sa, datagram.payload);
+  auto request = read_new_handshake(transition, half_open_sa, datagram.payload);
   if (!request) return;
+  IkeSaKeys keys = half_open_sa.get_keys();
   const auto authentication =
-      authenticate_peer(transition.policy, half_open_sa.get_keys(), half_open_sa.get_transcript(),
-                        request->payloads, transition.context.system_time);
+      apply_responder_ppk(transition.policy.ppk, keys, request->payloads).and_then([&] {
+        return authenticate_peer(transition.policy, keys, half_open_sa.get_transcript(),
+                                 request->payloads, transition.context.system_time);
+      });
   const auto suite_check = half_open_sa.check_policy(transition.policy.ike);
   if (!authentication || !suite_check) {
     if (authentication) {
@@ -296,15 +340,18 @@ void answer_auth(Transition& transition, const HalfOpenSa& half_open_sa, const D
     return;
   }
   AuthVerdict verdict{.peer_certificates = *authentication};
-  add_local_authentication(transition.policy, half_open_sa.get_keys(),
-                           half_open_sa.get_transcript(), &request->payloads, verdict.response);
-  accept_auth_request(transition, half_open_sa, *request, datagram, std::move(verdict));
+  if (keys.has_ppk) verdict.response.notifies.push_back({NotifyType::ppk_identity});
+  add_local_authentication(transition.policy, keys, half_open_sa.get_transcript(),
+                           &request->payloads, verdict.response);
+  accept_auth_request(transition, half_open_sa, std::move(keys), *request, datagram,
+                      std::move(verdict));
 }
 
 void answer_sign_in(Transition& transition, const HalfOpenSa& half_open_sa, ByteSpan first_request,
                     const Datagram& last_request, const AuthVerdict& verdict) {
   if (const auto request = read_new_handshake(transition, half_open_sa, first_request)) {
-    accept_auth_request(transition, half_open_sa, *request, last_request, verdict);
+    accept_auth_request(transition, half_open_sa, half_open_sa.get_keys(), *request, last_request,
+                        verdict);
   }
 }
 
@@ -321,8 +368,10 @@ void finish_task(Transition& transition, IkeSa& sa, const AuthTask& task,
     sa.lifecycle.phase = SaPhase::closed;
     return;
   }
-  const auto authentication = authenticate_peer(transition.policy, sa.keys, task.transcript,
-                                                payloads, transition.context.system_time);
+  const auto authentication = check_ppk_use(sa.keys.has_ppk, payloads).and_then([&] {
+    return authenticate_peer(transition.policy, sa.keys, task.transcript, payloads,
+                             transition.context.system_time);
+  });
   if (!authentication) {
     report_rejected_credential(transition, Side::local, authentication.error());
     sa.lifecycle.phase = SaPhase::deleting;

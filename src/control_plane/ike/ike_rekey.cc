@@ -1,5 +1,6 @@
 // CREATE_CHILD_SA for IKE SAs, with the collision rules of RFC 7296, sections 2.8.2 and 2.25.
 #include "control_plane/ike/exchanges.h"
+#include "control_plane/ike/follow_up.h"
 #include "control_plane/ike/limits.h"
 
 namespace ipsecgw::ike {
@@ -8,7 +9,10 @@ namespace {
 void send_rekey_request(Transition& transition, IkeSa& sa, DhGroup group, unsigned retry_count) {
   RandomSource& random = transition.context.random;
   RekeyIkeTask task{KeyShare::generate(group, random), generate_nonzero_id(random)};
-  Payloads request{.proposals = make_proposals(transition.policy.ike, task.new_local_spi, group)};
+  const IkePolicy& policy = transition.policy.ike;
+  Payloads request{.proposals = make_proposals(
+                       sa.keys.suite.kem != Kem::none ? policy : omit_optional_kems(policy),
+                       task.new_local_spi, group)};
   prefer_cipher(sa.keys.suite.cipher, request.proposals);
   task.key_share.add_to_payloads(request);
   transition.send_encrypted_request(sa, ExchangeType::create_child_sa, request, std::move(task),
@@ -25,12 +29,12 @@ Negotiated<Selection<IkeSuite>> select_rekey_proposal(const IkePolicy& policy,
   return selection;
 }
 
-IkeSa& add_successor(Transition& transition, const IkeSa& old_sa,
-                     const Selection<IkeSuite>& selection, IkeSpi local_spi,
+IkeSa& add_successor(Transition& transition, const IkeSa& old_sa, const AcceptedIkeRekey& terms,
                      const KeyAgreement& agreement) {
-  IkeSaKeys keys{agreement.local_role, local_spi, selection.proposal.spi, selection.suite};
+  IkeSaKeys keys{agreement.local_role, terms.local_spi, terms.peer_spi, terms.suite};
   if (!keys.is_initiator()) std::swap(keys.initiator_spi, keys.responder_spi);
-  keys.derive_material(agreement.shared_secret, agreement.nonces, &old_sa.keys);
+  keys.derive_material(agreement.shared_secret, agreement.nonces, &old_sa.keys,
+                       agreement.kem_secret);
   IkeSa& sa = transition.add_ike_sa(old_sa.chain_id, std::move(keys), old_sa.path,
                                     old_sa.uses_encapsulation);
   sa.unverified_path = old_sa.unverified_path;
@@ -46,25 +50,51 @@ IkeSa& add_successor(Transition& transition, const IkeSa& old_sa,
 
 // As for children, the rekey with the lowest nonce is redundant and its initiator deletes it.
 Negotiated<void> accept_rekey_response(Transition& transition, IkeSa& sa, const RekeyIkeTask& task,
-                                       const Payloads& response) {
+                                       const Payloads& latest_response) {
   const IkePolicy& policy = transition.policy.ike;
+  const Payloads& response = task.follow_up ? task.follow_up->first_response : latest_response;
+  SecretBytes kem_secret;
+  if (task.follow_up) {
+    ASSIGN_OR_RETURN(kem_secret, finish_kem_exchange(task.follow_up->kem_share, latest_response));
+  }
   RETURN_IF_ERROR(check_ike_refusal(policy, task.key_share.group, response));
   ASSIGN_OR_RETURN(const auto selection,
                    select_rekey_proposal(policy, response, task.key_share.group));
-  ASSIGN_OR_RETURN(const KeyAgreement agreement,
+  discard_redundant_rekey(sa, task, response);
+  if (selection.suite.kem != Kem::none && !task.follow_up) {
+    if (!sa.lifecycle.is_usable()) return {};
+    return start_follow_up(transition, sa, task, selection.suite.kem, response);
+  }
+  ASSIGN_OR_RETURN(KeyAgreement agreement,
                    agree_on_keys(task.key_share, Role::initiator, response));
+  agreement.kem_secret = std::move(kem_secret);
+  // It is sa itself while the peer's successor is incomplete.
   IkeSa* peer_sa = task.collision_nonce.empty()
                        ? nullptr
                        : transition.state.find_established_ike_sa(sa.chain_id);
-  IkeSa& new_sa = add_successor(transition, sa, selection, task.new_local_spi, agreement);
-  if (!sa.lifecycle.is_usable() ||
-      (peer_sa != nullptr && agreement.nonces.get_lowest() < task.collision_nonce)) {
+  IkeSa& new_sa = add_successor(
+      transition, sa, {selection.suite, task.new_local_spi, selection.proposal.spi}, agreement);
+  if (!sa.lifecycle.is_usable() || (peer_sa != nullptr && has_lost_collision(task, response))) {
     new_sa.lifecycle.phase = SaPhase::deleting;
     return {};
   }
   if (peer_sa != nullptr) transition.mark_replaced(peer_sa->lifecycle);
   sa.lifecycle.phase = SaPhase::deleting;
   transition.report_event(EventKind::ike_sa_rekeyed, Side::local, selection.suite.to_string());
+  return {};
+}
+
+Negotiated<void> check_ike_rekey_allowed(const IkeSa& sa) {
+  if (!sa.lifecycle.is_established()) {
+    return make_failure(NotifyType::temporary_failure, "the IKE SA is being deleted");
+  }
+  if (sa.find_task<CreateChildTask>() != nullptr || sa.find_task<DeleteChildrenTask>() != nullptr) {
+    return make_failure(NotifyType::temporary_failure,
+                        "a child of the IKE SA is being created, rekeyed or deleted");
+  }
+  if (const auto* task = sa.find_task<RekeyIkeTask>(); task != nullptr && task->follow_up) {
+    return make_failure(NotifyType::temporary_failure, "the IKE SA's rekey awaits IKE_FOLLOWUP_KE");
+  }
   return {};
 }
 
@@ -77,30 +107,37 @@ void start_ike_rekey(Transition& transition, IkeSa& sa) {
 }
 
 Negotiated<Payloads> answer_ike_rekey(Transition& transition, IkeSa& sa, const Payloads& request) {
-  if (!sa.lifecycle.is_established()) {
-    return make_failure(NotifyType::temporary_failure, "the IKE SA is being deleted");
-  }
-  if (sa.find_task<CreateChildTask>() != nullptr || sa.find_task<DeleteChildrenTask>() != nullptr) {
-    return make_failure(NotifyType::temporary_failure,
-                        "a child of the IKE SA is being created, rekeyed or deleted");
-  }
+  RETURN_IF_ERROR(check_ike_rekey_allowed(sa));
   RandomSource& random = transition.context.random;
   ASSIGN_OR_RETURN(const auto selection, select_rekey_proposal(transition.policy.ike, request,
                                                                request.key_exchange.group));
   const KeyShare share = KeyShare::generate(selection.suite.group, random);
   ASSIGN_OR_RETURN(const KeyAgreement agreement, agree_on_keys(share, Role::responder, request));
 
-  const IkeSpi local_spi = generate_nonzero_id(random);
-  add_successor(transition, sa, selection, local_spi, agreement);
-  transition.mark_replaced(sa.lifecycle);
   if (auto* task = sa.find_task<RekeyIkeTask>()) {
     task->collision_nonce = agreement.nonces.get_lowest();
   }
-  transition.report_event(EventKind::ike_sa_rekeyed, Side::peer, selection.suite.to_string());
+  const AcceptedIkeRekey terms{selection.suite, generate_nonzero_id(random),
+                               selection.proposal.spi};
   Payloads response{.proposals = {selection.proposal}};
-  response.proposals.front().spi = local_spi;
+  response.proposals.front().spi = terms.local_spi;
   share.add_to_payloads(response);
+  if (terms.suite.kem == Kem::none) {
+    RETURN_IF_ERROR(complete_incomplete_sa(transition, sa, terms, agreement));
+  } else {
+    await_follow_up(transition, sa, {terms, agreement}, response);
+  }
   return response;
+}
+
+Negotiated<void> complete_incomplete_sa(Transition& transition, IkeSa& sa,
+                                        const AcceptedIkeRekey& terms,
+                                        const KeyAgreement& agreement) {
+  RETURN_IF_ERROR(check_ike_rekey_allowed(sa));
+  add_successor(transition, sa, terms, agreement);
+  transition.mark_replaced(sa.lifecycle);
+  transition.report_event(EventKind::ike_sa_rekeyed, Side::peer, terms.suite.to_string());
+  return {};
 }
 
 void finish_task(Transition& transition, IkeSa& sa, const RekeyIkeTask& task,
@@ -113,7 +150,7 @@ void finish_task(Transition& transition, IkeSa& sa, const RekeyIkeTask& task,
     return;
   }
   const auto group = find_requested_group(response.payloads, transition.policy.ike.groups);
-  if (group && response.retry_count < max_retry_count) {
+  if (group && !task.follow_up && response.retry_count < max_retry_count) {
     send_rekey_request(transition, sa, *group, response.retry_count + 1);
     return;
   }

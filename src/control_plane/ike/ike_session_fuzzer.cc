@@ -1,5 +1,6 @@
 // Two real sessions. The input schedules their exchanges and replaces the plaintext of their
-// messages, which is encrypted again with the keys of their first IKE SA.
+// messages, which is encrypted again with the keys of their first IKE SA. The first
+// step's selector chooses between ML-KEM with a PPK and neither.
 #include "control_plane/ike/message.h"
 #include "control_plane/ike/testing/session_pair.h"
 #include "fuzz/fuzz_target.h"
@@ -32,13 +33,15 @@ Step make_step(Operation operation, bool is_gateway, Bytes payload = {}) {
 // exchange type (1) | type of the first payload (1) | payloads
 class SessionDriver : public ike::SessionPair {
  public:
-  SessionDriver() {
+  explicit SessionDriver(bool is_post_quantum) {
+    if (is_post_quantum) enable_kem(ike::Kem::ml_kem_768);
     for (ike::SessionHost* host : {&peer, &gateway}) {
       // A failover retransmits at once, so a response that is dropped would repeat without end.
       host->fails_over_before_each_message = false;
       // The other groups would take most of the time of an execution.
       host->policy.ike.groups = {ike::DhGroup::x25519, ike::DhGroup::p_256};
       host->policy.esp.groups = {ike::DhGroup::x25519, ike::DhGroup::none};
+      if (is_post_quantum) set_ppk(*host, "key");
     }
     start_handshake(peer);
   }
@@ -55,7 +58,7 @@ class SessionDriver : public ike::SessionPair {
   Bytes read_plaintext(const Bytes& message) const {
     const ike::Header header = ike::parse_header(message).value();
     if (header.exchange_type == ike::ExchangeType::ike_sa_init) return message;
-    auto chain = decrypt_message(get_keys(!header.is_from_initiator), message);
+    auto chain = decrypt_message(get_keys(header, !header.is_from_initiator), message);
     if (!chain) return {};
     chain->bytes.insert(chain->bytes.begin(), {static_cast<std::uint8_t>(header.exchange_type),
                                                static_cast<std::uint8_t>(chain->first_type)});
@@ -71,6 +74,8 @@ class SessionDriver : public ike::SessionPair {
         if (host.output_queue.empty()) break;
         replace_plaintext(host.output_queue.front().payload, plaintext);
         deliver_from(host);
+        if (!gateway.half_open_sas.empty() && gateway.half_open_sas.back().awaits_intermediate())
+          sa_init_keys_ = gateway.half_open_sas.back().get_keys();
         break;
       case Operation::drop:
         host.output_queue.clear();
@@ -105,27 +110,31 @@ class SessionDriver : public ike::SessionPair {
     if (header.exchange_type == ike::ExchangeType::ike_sa_init) {
       message = plaintext;
     } else if (!gateway.half_open_sas.empty()) {
+      const ike::IkeSaKeys keys = get_keys(header, header.is_from_initiator);
       header.exchange_type = ike::ExchangeType{plaintext[0]};
       const ike::PayloadChain chain{ike::PayloadType{plaintext[1]},
                                     {plaintext.begin() + 2, plaintext.end()}};
-      message = encrypt_message(get_keys(header.is_from_initiator), header, chain,
-                                /*aead_iv=*/0, iv_random_);
+      message = encrypt_message(keys, header, chain, /*aead_iv=*/0, iv_random_,
+                                ike::find_fragment_position(message));
     }
   }
 
-  ike::IkeSaKeys get_keys(bool is_initiator) const {
-    ike::IkeSaKeys keys = gateway.half_open_sas.back().get_keys();
+  ike::IkeSaKeys get_keys(const ike::Header& header, bool is_initiator) const {
+    ike::IkeSaKeys keys = header.exchange_type == ike::ExchangeType::ike_intermediate
+                              ? sa_init_keys_
+                              : gateway.half_open_sas.back().get_keys();
     keys.local_role = is_initiator ? ike::Role::initiator : ike::Role::responder;
     return keys;
   }
 
   SeededRandom iv_random_{0};
+  ike::IkeSaKeys sa_init_keys_;
 };
 
 // Returns the steps of a handshake, then commands, then the exchanges that they cause.
-Bytes record_steps(const std::vector<Step>& commands) {
-  SessionDriver driver;
-  std::vector<Step> steps;
+Bytes record_steps(bool is_post_quantum, const std::vector<Step>& commands) {
+  SessionDriver driver(is_post_quantum);
+  std::vector<Step> steps{{static_cast<std::uint8_t>(is_post_quantum)}};
   const auto deliver_messages = [&] {
     while (!driver.peer.output_queue.empty() || !driver.gateway.output_queue.empty()) {
       const bool is_gateway = driver.peer.output_queue.empty();
@@ -149,10 +158,13 @@ std::vector<Bytes> make_seeds() {
        {Operation::rekey_child, Operation::rekey_ike_sa, Operation::check_liveness,
         Operation::delete_child, Operation::delete_all_sas}) {
     const Step command = make_step(operation, /*is_gateway=*/false);
-    seeds.push_back(record_steps({command}));
-    for (const Operation collision :
-         {Operation::rekey_child, Operation::rekey_ike_sa, Operation::fail_over}) {
-      seeds.push_back(record_steps({command, make_step(collision, /*is_gateway=*/true)}));
+    for (const bool is_post_quantum : {false, true}) {
+      seeds.push_back(record_steps(is_post_quantum, {command}));
+      for (const Operation collision :
+           {Operation::rekey_child, Operation::rekey_ike_sa, Operation::fail_over}) {
+        seeds.push_back(
+            record_steps(is_post_quantum, {command, make_step(collision, /*is_gateway=*/true)}));
+      }
     }
   }
   return seeds;
@@ -160,8 +172,10 @@ std::vector<Bytes> make_seeds() {
 
 // run_until_idle() aborts on a livelock.
 void run_input(ByteSpan input) {
-  SessionDriver driver;
-  for (const Step& step : decode_steps(input)) driver.run_step(step);
+  const std::vector<Step> steps = decode_steps(input);
+  if (steps.empty()) return;
+  SessionDriver driver(steps.front().selector % 2 == 1);
+  for (const Step& step : std::span(steps).subspan(1)) driver.run_step(step);
   driver.run_until_idle();
 }
 

@@ -24,12 +24,13 @@ std::vector<Bytes> make_seeds() {
   };
   const auto record_exchanges = [&] {
     while (!pair.peer.output_queue.empty()) {
-      pair.deliver_from(pair.peer);
+      while (!pair.peer.output_queue.empty()) pair.deliver_from(pair.peer);
       record_state(pair.peer.session);
       record_state(pair.gateway.session);
-      pair.deliver_from(pair.gateway);
+      while (!pair.gateway.output_queue.empty()) pair.deliver_from(pair.gateway);
     }
   };
+  pair.enable_kem(ike::Kem::ml_kem_768);  // Its states are a superset of the others.
   pair.start_handshake(pair.peer);
   record_exchanges();
   record_state(pair.gateway.half_open_sas.at(0));

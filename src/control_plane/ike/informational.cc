@@ -38,8 +38,9 @@ void withdraw_last_response(Transition& transition, IkeSa& sa) {
   }
   sa.last_response_child_id = 0;
   // The peer processes no request before it has the IKE_AUTH response.
-  if (parse_header(sa.last_response).value().exchange_type != ExchangeType::create_child_sa) return;
-  transition.store_response(sa, ExchangeType::create_child_sa, sa.next_peer_message_id - 1,
+  const Header header = parse_header(sa.last_response).value();
+  if (header.is_in_handshake()) return;
+  transition.store_response(sa, header.exchange_type, sa.next_peer_message_id - 1,
                             {.notifies = {{NotifyType::temporary_failure}}});
 }
 

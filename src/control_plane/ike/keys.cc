@@ -55,14 +55,15 @@ ByteSpan select_key(ByteSpan material, std::size_t offset, std::size_t key_size,
 }  // namespace
 
 void IkeSaKeys::derive_material(ByteSpan shared_secret, const Nonces& nonces,
-                                const IkeSaKeys* predecessor) {
+                                const IkeSaKeys* predecessor, ByteSpan kem_secret) {
   const SecretBytes both_nonces = concatenate_parts({nonces.initiator, nonces.responder});
   // A rekey exchange belongs to the old IKE SA, so SKEYSEED uses the old PRF (section 2.18).
   const SecretBytes skeyseed =
       predecessor == nullptr
           ? compute_prf(suite.prf, both_nonces, {shared_secret})
           : compute_prf(predecessor->suite.prf, predecessor->get_derivation_key(),
-                        {shared_secret, both_nonces});
+                        {shared_secret, both_nonces, kem_secret});
+  has_ppk = predecessor != nullptr && predecessor->has_ppk;
   WireWriter seed;
   seed.write_bytes(both_nonces);
   seed.write_integer<IkeSpi>(initiator_spi);
@@ -74,6 +75,16 @@ void IkeSaKeys::derive_material(ByteSpan shared_secret, const Nonces& nonces,
   if (predecessor != nullptr && predecessor->suite.prf != suite.prf) {
     alternative_material = expand_key(predecessor->suite.prf, skeyseed, seed_bytes, material_size);
   }
+}
+
+void IkeSaKeys::mix_ppk(ByteSpan ppk) {
+  const std::size_t key_size = get_key_sizes(suite).prf;
+  for (const std::size_t offset :
+       {std::size_t{0}, material.size() - 2 * key_size, material.size() - key_size}) {
+    const MutableByteSpan key = MutableByteSpan(material).subspan(offset, key_size);
+    std::ranges::copy(expand_key(suite.prf, ppk, key, key_size), key.begin());
+  }
+  has_ppk = true;
 }
 
 ByteSpan IkeSaKeys::get_derivation_key() const {
@@ -96,11 +107,12 @@ ByteSpan IkeSaKeys::get_authentication_key(Role sender) const {
 }
 
 ChildKeys derive_child_keys(const IkeSaKeys& keys, Role local_role, const EspSuite& suite,
-                            ByteSpan shared_secret, const Nonces& nonces) {
+                            ByteSpan shared_secret, const Nonces& nonces, ByteSpan kem_secret) {
   const std::size_t key_size = get_material_size(suite.cipher) + get_material_size(suite.integrity);
-  const SecretBytes material = expand_key(
-      keys.suite.prf, keys.get_derivation_key(),
-      concatenate_parts({shared_secret, nonces.initiator, nonces.responder}), 2 * key_size);
+  const SecretBytes material =
+      expand_key(keys.suite.prf, keys.get_derivation_key(),
+                 concatenate_parts({shared_secret, nonces.initiator, nonces.responder, kem_secret}),
+                 2 * key_size);
   return {.inbound = copy_to_secret(select_key(material, 0, key_size, invert_role(local_role))),
           .outbound = copy_to_secret(select_key(material, 0, key_size, local_role))};
 }
@@ -115,13 +127,19 @@ SaId derive_child_id(const ChildKeys& keys, Role local_role) {
   return std::max<SaId>(read_big_endian<SaId>(digest.data()), 1);
 }
 
+SecretBytes compute_intermediate_auth(const IkeSaKeys& keys, Role sender,
+                                      ByteSpan unprotected_message) {
+  return compute_prf(keys.suite.prf, keys.get_authentication_key(sender), {unprotected_message});
+}
+
 SecretBytes compute_signed_octets(const IkeSaKeys& keys, const Transcript& transcript, Role signer,
                                   ByteSpan id_body) {
   const bool is_initiator = signer == Role::initiator;
   return concatenate_parts(
       {is_initiator ? transcript.request : transcript.response,
        is_initiator ? transcript.nonces.responder : transcript.nonces.initiator,
-       compute_prf(keys.suite.prf, keys.get_authentication_key(signer), {id_body})});
+       compute_prf(keys.suite.prf, keys.get_authentication_key(signer), {id_body}),
+       transcript.intermediate_auth});
 }
 
 SecretBytes compute_psk_auth(const IkeSaKeys& keys, const Transcript& transcript, Role signer,

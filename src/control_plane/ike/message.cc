@@ -38,6 +38,14 @@ void write_header(const Header& header, PayloadType first_type, std::size_t mess
   writer.write_integer<std::uint32_t>(message_size);
 }
 
+void write_encrypted_headers(const Header& header, PayloadType encrypted_type,
+                             PayloadType first_type, std::size_t message_size, WireWriter& writer) {
+  write_header(header, encrypted_type, message_size, writer);
+  writer.write_integer<std::uint8_t>(first_type);
+  writer.write_integer<std::uint8_t>(0);
+  writer.write_integer<std::uint16_t>(message_size - Header::size);
+}
+
 // The protection of one direction of an IKE SA. A message is laid out as
 // header | Encrypted payload header | fragment position, if any | IV | text, which ends with the
 // padding's size | ICV.
@@ -130,7 +138,9 @@ Expected<Header> parse_header(ByteSpan message) {
                             version, major_version);
   }
   const ExchangeType exchange_type{bytes[18]};
-  if (exchange_type < ExchangeType::ike_sa_init || exchange_type > ExchangeType::informational) {
+  if ((exchange_type < ExchangeType::ike_sa_init || exchange_type > ExchangeType::informational) &&
+      exchange_type != ExchangeType::ike_intermediate &&
+      exchange_type != ExchangeType::ike_followup_ke) {
     return make_field_error(ErrorCode::invalid_argument, "exchange type", "{} is unknown",
                             bytes[18]);
   }
@@ -171,6 +181,14 @@ Header make_header(const IkeSaKeys& keys, ExchangeType exchange_type, MessageId 
           .message_id = message_id};
 }
 
+Bytes encode_unprotected_message(const Header& header, const PayloadChain& chain) {
+  WireWriter writer;
+  write_encrypted_headers(header, PayloadType::encrypted, chain.first_type,
+                          body_offset + chain.bytes.size(), writer);
+  writer.write_bytes(chain.bytes);
+  return writer.take_output();
+}
+
 std::optional<FragmentPosition> find_fragment_position(ByteSpan message) {
   if (message.size() < body_offset + fragment_position_size ||
       PayloadType{message[first_type_offset]} != PayloadType::encrypted_fragment) {
@@ -194,11 +212,9 @@ Bytes encrypt_message(const IkeSaKeys& keys, const Header& header, const Payload
   const std::size_t size = protection.get_overhead() + chain.bytes.size() + padding_size + 1;
 
   WireWriter writer;
-  write_header(header, fragment ? PayloadType::encrypted_fragment : PayloadType::encrypted, size,
-               writer);
-  writer.write_integer<std::uint8_t>(chain.first_type);
-  writer.write_integer<std::uint8_t>(0);
-  writer.write_integer<std::uint16_t>(size - Header::size);
+  write_encrypted_headers(header,
+                          fragment ? PayloadType::encrypted_fragment : PayloadType::encrypted,
+                          chain.first_type, size, writer);
   if (fragment) {
     writer.write_integer<std::uint16_t>(fragment->number);
     writer.write_integer<std::uint16_t>(fragment->count);

@@ -7,8 +7,6 @@
 
 namespace ipsecgw::ike {
 
-inline constexpr MessageId auth_message_id = 1;
-
 // Accepts any message. Returns nullopt unless its major version is above 2.
 [[nodiscard]] std::optional<Header> parse_later_version_header(ByteSpan message);
 
@@ -18,6 +16,10 @@ inline constexpr MessageId auth_message_id = 1;
 // Returns the header of a message that the local end of keys sends.
 [[nodiscard]] Header make_header(const IkeSaKeys& keys, ExchangeType exchange_type,
                                  MessageId message_id, bool is_response);
+
+// Returns a message as if its Encrypted payload had no IV, padding, ICV or encryption. This is
+// IntAuth_A | IntAuth_P of RFC 9242, section 3.3.2.
+[[nodiscard]] Bytes encode_unprotected_message(const Header& header, const PayloadChain& chain);
 
 // The fields of an Encrypted Fragment payload (RFC 7383, section 2.5).
 struct FragmentPosition {

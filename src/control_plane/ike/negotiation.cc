@@ -48,6 +48,41 @@ std::optional<Integrity> narrow_to_cipher(const auto& policy, Proposal& proposal
   return std::nullopt;
 }
 
+// Narrows proposal to at most one additional key exchange, of any transform type. Each other type
+// must be absent or offer NONE (RFC 9370, section 2.2.1).
+std::optional<Kem> narrow_to_kem(const std::vector<Kem>& allowed, DhGroup group,
+                                 Proposal& proposal) {
+  auto& lists = proposal.additional_key_exchanges;
+  const auto is_mandatory = [](const std::vector<Kem>& list) {
+    return !list.empty() && !contains_value(list, Kem::none);
+  };
+  const auto mandatory_count = std::ranges::count_if(lists, is_mandatory);
+  for (const Kem kem : allowed) {
+    const auto selected_list = std::ranges::find_if(lists, [&](const std::vector<Kem>& list) {
+      return contains_value(list, kem) && mandatory_count == (is_mandatory(list) ? 1 : 0);
+    });
+    if (kem == Kem::none ? mandatory_count > 0
+                         : group == DhGroup::none || selected_list == lists.end()) {
+      continue;
+    }
+    for (auto list = lists.begin(); list != lists.end(); ++list) {
+      *list = make_optional_transform(list == selected_list ? kem : Kem::none, *list);
+    }
+    return kem;
+  }
+  return std::nullopt;
+}
+
+template <typename SaPolicy>
+SaPolicy require_kem(SaPolicy policy) {
+  std::erase(policy.kems, Kem::none);
+  return policy;
+}
+
+bool has_additional_key_exchange(const Proposal& proposal) {
+  return !std::ranges::all_of(proposal.additional_key_exchanges, &std::vector<Kem>::empty);
+}
+
 std::optional<Selection<IkeSuite>> match_proposal(const IkePolicy& policy, const Proposal& offered,
                                                   DhGroup preferred_group) {
   if (offered.protocol != Protocol::ike || !offered.esn_modes.empty()) return std::nullopt;
@@ -56,9 +91,11 @@ std::optional<Selection<IkeSuite>> match_proposal(const IkePolicy& policy, const
   Proposal selected = offered;
   const auto integrity = narrow_to_cipher(policy, selected);
   if (!integrity || !prf || !group) return std::nullopt;
+  const auto kem = narrow_to_kem(policy.kems, *group, selected);
+  if (!kem) return std::nullopt;
   selected.prfs = {*prf};
   selected.groups = {*group};
-  const IkeSuite suite{selected.ciphers.front(), *prf, *integrity, *group};
+  const IkeSuite suite{selected.ciphers.front(), *prf, *integrity, *group, *kem};
   return Selection<IkeSuite>{suite, std::move(selected)};
 }
 
@@ -72,9 +109,11 @@ std::optional<Selection<EspSuite>> match_proposal(const EspPolicy& policy, const
   Proposal selected = offered;
   const auto integrity = narrow_to_cipher(policy, selected);
   if (!integrity || !esn || !group) return std::nullopt;
+  const auto kem = narrow_to_kem(policy.kems, *group, selected);
+  if (!kem) return std::nullopt;
   selected.groups = make_optional_transform(*group, offered.groups);
   selected.esn_modes = {*esn};
-  const EspSuite suite{selected.ciphers.front(), *esn, *group, *integrity};
+  const EspSuite suite{selected.ciphers.front(), *esn, *group, *integrity, *kem};
   return Selection<EspSuite>{suite, std::move(selected)};
 }
 
@@ -134,6 +173,50 @@ void append_with_ciphers(const auto& policy, const Proposal& base,
   }
 }
 
+// Optional ML-KEM is two proposals, because a peer without RFC 9370 skips each that has its
+// transform types.
+void append_with_kems(const auto& policy, const Proposal& base, std::vector<Proposal>& proposals) {
+  Proposal hybrid = base;
+  hybrid.additional_key_exchanges.front() = require_kem(policy).kems;
+  if (has_additional_key_exchange(hybrid) && !base.groups.empty()) {
+    append_with_ciphers(policy, hybrid, proposals);
+  }
+  if (contains_value(policy.kems, Kem::none)) append_with_ciphers(policy, base, proposals);
+}
+
+// Many devices list AES-CBC first, although it costs a node more than their AEADs.
+Negotiated<Selection<EspSuite>> select_preferring_aead(const EspPolicy& policy,
+                                                       std::span<const Proposal> offered,
+                                                       DhGroup offered_group) {
+  if (get_properties(policy.ciphers.front()).is_aead) {
+    EspPolicy aead_policy = policy;
+    const auto erased_count = std::erase_if(
+        aead_policy.ciphers, [](Cipher cipher) { return !get_properties(cipher).is_aead; });
+    if (erased_count > 0) {
+      auto selection = select_first_match<EspSuite>(aead_policy, offered, offered_group);
+      if (selection && selection->suite.group == offered_group) return selection;
+    }
+  }
+  return select_first_match<EspSuite>(policy, offered, offered_group);
+}
+
+// Whether policy would accept one of offered if it did not require ML-KEM.
+bool lacks_only_kem(IkePolicy policy, std::span<const Proposal> offered) {
+  if (contains_value(policy.kems, Kem::none)) return false;
+  policy.kems = {Kem::none};
+  return std::ranges::any_of(offered, [&](const Proposal& proposal) {
+    return match_proposal(policy, proposal, DhGroup::none).has_value();
+  });
+}
+
+tl::unexpected<Failure> make_missing_kem_failure(std::span<const Proposal> offered) {
+  return make_unexpected(Failure{
+      {NotifyType::no_proposal_chosen},
+      fmt::format("post_quantum is required, but no ML-KEM was negotiated; the peer sent {}",
+                  format_proposals(offered)),
+      ml_kem_missing_cause});
+}
+
 }  // namespace
 
 std::vector<Proposal> make_proposals(const IkePolicy& policy, IkeSpi spi, DhGroup first_group) {
@@ -142,7 +225,7 @@ std::vector<Proposal> make_proposals(const IkePolicy& policy, IkeSpi spi, DhGrou
                           .prfs = policy.prfs,
                           .groups = order_groups(policy.groups, first_group)};
   std::vector<Proposal> proposals;
-  append_with_ciphers(policy, proposal, proposals);
+  append_with_kems(policy, proposal, proposals);
   return proposals;
 }
 
@@ -154,7 +237,7 @@ std::vector<Proposal> make_proposals(const EspPolicy& policy, Spi spi, DhGroup f
     Proposal proposal{.protocol = Protocol::esp, .spi = spi, .esn_modes = policy.esn_modes};
     if (uses_pfs) proposal.groups = order_groups(policy.groups, first_group);
     if (uses_pfs ? !proposal.groups.empty() : contains_value(policy.groups, DhGroup::none)) {
-      append_with_ciphers(policy, proposal, proposals);
+      append_with_kems(policy, proposal, proposals);
     }
   }
   return proposals;
@@ -174,23 +257,39 @@ void prefer_cipher(Cipher current_cipher, std::vector<Proposal>& proposals) {
 Negotiated<Selection<IkeSuite>> select_proposal(const IkePolicy& policy,
                                                 std::span<const Proposal> offered,
                                                 DhGroup offered_group) {
+  // ML-KEM is worth the round trip of INVALID_KE_PAYLOAD.
+  if (std::ranges::any_of(offered, has_additional_key_exchange)) {
+    auto hybrid = select_first_match<IkeSuite>(require_kem(policy), offered, offered_group);
+    if (hybrid || hybrid.error().notify.type == NotifyType::invalid_ke_payload) return hybrid;
+  }
+  if (lacks_only_kem(policy, offered)) return make_missing_kem_failure(offered);
   return select_first_match<IkeSuite>(policy, offered, offered_group);
 }
 
 Negotiated<Selection<EspSuite>> select_proposal(const EspPolicy& policy,
                                                 std::span<const Proposal> offered,
                                                 DhGroup offered_group) {
-  // Many devices list AES-CBC first, although it costs a node more than their AEADs.
-  if (get_properties(policy.ciphers.front()).is_aead) {
-    EspPolicy aead_policy = policy;
-    const auto erased_count = std::erase_if(
-        aead_policy.ciphers, [](Cipher cipher) { return !get_properties(cipher).is_aead; });
-    if (erased_count > 0) {
-      auto selection = select_first_match<EspSuite>(aead_policy, offered, offered_group);
-      if (selection && selection->suite.group == offered_group) return selection;
-    }
+  if (std::ranges::any_of(offered, has_additional_key_exchange)) {
+    if (auto hybrid = select_preferring_aead(require_kem(policy), offered, offered_group))
+      return hybrid;
   }
-  return select_first_match<EspSuite>(policy, offered, offered_group);
+  return select_preferring_aead(policy, offered, offered_group);
+}
+
+Negotiated<Selection<IkeSuite>> select_sa_init_proposal(const IkePolicy& policy,
+                                                        const Payloads& peer_payloads,
+                                                        DhGroup offered_group) {
+  if (peer_payloads.find_notify(NotifyType::intermediate_exchange_supported) != nullptr) {
+    return select_proposal(policy, peer_payloads.proposals, offered_group);
+  }
+  std::vector<Proposal> offered = peer_payloads.proposals;
+  std::erase_if(offered, has_additional_key_exchange);
+  if (offered.empty() && !peer_payloads.proposals.empty()) {
+    return make_failure(NotifyType::no_proposal_chosen,
+                        "the peer sent {} without INTERMEDIATE_EXCHANGE_SUPPORTED",
+                        format_proposals(peer_payloads.proposals));
+  }
+  return select_proposal(policy, offered, offered_group);
 }
 
 Negotiated<void> check_ike_suite(const IkePolicy& policy, const IkeSuite& suite,
@@ -199,8 +298,10 @@ Negotiated<void> check_ike_suite(const IkePolicy& policy, const IkeSuite& suite,
                           .integrity_algorithms = std::vector(
                               suite.integrity == Integrity::none ? 0 : 1, suite.integrity),
                           .prfs = {suite.prf},
-                          .groups = {suite.group}};
+                          .groups = {suite.group},
+                          .additional_key_exchanges = {std::vector{suite.kem}}};
   if (match_proposal(policy, proposal, suite.group)) return {};
+  if (lacks_only_kem(policy, {&proposal, 1})) return make_missing_kem_failure(offered);
   return make_failure(
       NotifyType::no_proposal_chosen,
       "offered {}; allowed {}; selected {} before the tunnel was known", format_proposals(offered),
@@ -214,7 +315,9 @@ DhGroup choose_group(const std::vector<DhGroup>& allowed_groups, DhGroup previou
 Negotiated<void> check_single_suite(const Payloads& response) {
   const auto has_alternatives = [](const Proposal& proposal) {
     return std::max({proposal.ciphers.size(), proposal.integrity_algorithms.size(),
-                     proposal.prfs.size(), proposal.esn_modes.size()}) > 1;
+                     proposal.prfs.size(), proposal.esn_modes.size()}) > 1 ||
+           std::ranges::any_of(proposal.additional_key_exchanges,
+                               [](const auto& list) { return list.size() > 1; });
   };
   if (response.proposals.size() <= 1 &&
       std::ranges::none_of(response.proposals, has_alternatives)) {
@@ -228,8 +331,13 @@ Negotiated<void> check_ike_refusal(const IkePolicy& policy, DhGroup offered_grou
                                    const Payloads& response) {
   const Notify* error = response.find_error();
   if (error == nullptr) return check_single_suite(response);
-  return make_failure(error->type, "the peer refused an IKE SA with {}",
-                      format_proposals(make_proposals(policy, 0, offered_group)));
+  Failure failure{{error->type},
+                  "the peer refused an IKE SA with " +
+                      format_proposals(make_proposals(policy, 0, offered_group))};
+  if (error->type == NotifyType::no_proposal_chosen && !contains_value(policy.kems, Kem::none)) {
+    failure.cause = ml_kem_missing_cause;
+  }
+  return make_unexpected(std::move(failure));
 }
 
 }  // namespace ipsecgw::ike

@@ -1,11 +1,16 @@
 // The proposals that a policy makes, and its choice among those of a peer (RFC 7296, section 2.7).
 #pragma once
 
+#include <algorithm>
+
 #include "control_plane/ike/encoding/payloads.h"
 #include "control_plane/ike/encoding/proposal.h"
 #include "control_plane/ike/policy.h"
 
 namespace ipsecgw::ike {
+
+// The cause of a failure that a policy without Kem::none explains.
+inline constexpr std::string_view ml_kem_missing_cause = "ml_kem_missing";
 
 // first_group, the group of the KE payload or none, is offered first. spi is zero in IKE_SA_INIT.
 [[nodiscard]] std::vector<Proposal> make_proposals(const IkePolicy& policy, IkeSpi spi,
@@ -25,7 +30,8 @@ struct Selection {
 
 // Each selects the first acceptable proposal that has offered_group, the group of the KE payload or
 // none, because that saves a round trip. If only others are acceptable, it fails with
-// INVALID_KE_PAYLOAD, and if none is, with NO_PROPOSAL_CHOSEN.
+// INVALID_KE_PAYLOAD, and if none is, with NO_PROPOSAL_CHOSEN. Proposals with ML-KEM take
+// precedence.
 [[nodiscard]] Negotiated<Selection<IkeSuite>> select_proposal(const IkePolicy& policy,
                                                               std::span<const Proposal> offered,
                                                               DhGroup offered_group);
@@ -33,9 +39,23 @@ struct Selection {
                                                               std::span<const Proposal> offered,
                                                               DhGroup offered_group);
 
+// As select_proposal(), for either message of IKE_SA_INIT. An additional key exchange needs
+// INTERMEDIATE_EXCHANGE_SUPPORTED (RFC 9370, section 2.2.1).
+[[nodiscard]] Negotiated<Selection<IkeSuite>> select_sa_init_proposal(const IkePolicy& policy,
+                                                                      const Payloads& peer_payloads,
+                                                                      DhGroup offered_group);
+
 // Fails with NO_PROPOSAL_CHOSEN unless policy allows suite.
 [[nodiscard]] Negotiated<void> check_ike_suite(const IkePolicy& policy, const IkeSuite& suite,
                                                std::span<const Proposal> offered);
+
+// Returns policy without ML-KEM, unless it requires that. It is for the offers to a peer that may
+// not know RFC 9370.
+template <typename SaPolicy>
+[[nodiscard]] SaPolicy omit_optional_kems(SaPolicy policy) {
+  if (std::ranges::count(policy.kems, Kem::none) > 0) policy.kems = {Kem::none};
+  return policy;
+}
 
 // Returns the group for a request's KE payload: previous_group unless it is no longer allowed.
 [[nodiscard]] DhGroup choose_group(const std::vector<DhGroup>& allowed_groups,

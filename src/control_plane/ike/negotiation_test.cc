@@ -28,13 +28,13 @@ TEST(NegotiationTest, SelectsTheLastOfSixProposalsWithoutGroup) {
 
 TEST(NegotiationTest, RefusalNamesAnUnknownTransformType) {
   Bytes body = encode_proposals(std::vector{make_esp_proposal(1, Cipher::aes_256_gcm)});
-  body[body.size() - 4] = 6;  // The type of the last transform.
+  body[body.size() - 4] = 13;  // The type of the last transform.
 
   const auto selection = select_proposal(EspPolicy(), parse_proposals(body).value(), DhGroup::none);
 
   ASSERT_FALSE(selection);
   EXPECT_THAT(selection.error().reason,
-              testing::HasSubstr("offered aes256gcm16-unsupported_transform_type_6;"));
+              testing::HasSubstr("offered aes256gcm16-unsupported_transform_type_13;"));
 }
 
 TEST(NegotiationTest, PrefersTheGroupOfTheKePayload) {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "control_plane/ike/encoding/algorithms.h"
@@ -29,6 +30,10 @@ struct IkePolicy {
   // Sends a NAT detection hash that cannot match, so that the peer encapsulates ESP in UDP, and
   // refuses a peer that lacks NAT traversal.
   bool forces_encapsulation = true;
+  // A list without none requires ML-KEM. One that an offer has is preferred to none. The gateway's
+  // list depends on its build: see algorithm_policy.h.
+  std::vector<Kem> kems{Kem::none};
+  bool announces_ppk = false;  // An initiator sends USE_PPK, which Policy::ppk needs.
 };
 
 struct EspPolicy {
@@ -41,6 +46,7 @@ struct EspPolicy {
   std::vector<DhGroup> groups{DhGroup::x25519,    DhGroup::p_256,     DhGroup::p_384,
                               DhGroup::p_521,     DhGroup::modp_2048, DhGroup::modp_3072,
                               DhGroup::modp_4096, DhGroup::none};
+  std::vector<Kem> kems{Kem::none};  // With PFS. It always has none.
 };
 
 // The inbound SPIs [first, first + count). A session uses them in rotation from a random start.
@@ -58,13 +64,15 @@ struct TrustPolicy;
 using CredentialSelector = std::function<LocalCredential(const std::optional<Identity>&)>;
 
 struct Policy {
-  // Only Session::accept_handshake() and an initiator's handshake read these six.
+  // Only Session::accept_handshake() and an initiator's handshake read these eight.
   Identity local_id;
   std::optional<Identity> alternative_local_id;  // It replaces local_id if the peer asks for it.
   Identity remote_id;
   SecretBytes psk;
   CredentialSelector select_credential;  // If set, it replaces local_id and psk for the local end.
   std::shared_ptr<const TrustPolicy> trust;  // If set, it replaces psk for the peer.
+  SecretBytes ppk;     // If not empty, every handshake must use it. See ppk.h.
+  std::string ppk_id;  // What an initiator calls ppk.
 
   // Proposed as traffic selectors, and what the peer's selectors are narrowed to. 1 to 255 each.
   std::vector<IpPrefix> local_prefixes;

@@ -31,7 +31,8 @@ void delete_excluded_children(Transition& transition) {
 // The peer has no authenticated state for such a handshake, so it needs no DELETE.
 void abandon_pending_sa_inits(Transition& transition) {
   for (IkeSa& sa : transition.state.ike_sas) {
-    if (sa.find_task<SaInitTask>() == nullptr) continue;
+    if (sa.find_task<SaInitTask>() == nullptr && sa.find_task<IntermediateTask>() == nullptr)
+      continue;
     sa.lifecycle.phase = SaPhase::closed;
     transition.effects.must_store = true;
   }

@@ -43,6 +43,13 @@ bool is_peer_rekey_unfinished(const SessionState& state, const IkeSa& sa, const 
          });
 }
 
+// The peer may be about to complete its SA, and a request could then reach it too late to count as
+// a collision.
+bool awaits_incomplete_sa(const IkeSa& sa, JobKind kind) {
+  return kind == JobKind::delete_children ? sa.find_incomplete_terms<AcceptedIkeRekey>() != nullptr
+                                          : sa.incomplete_sa && kind >= JobKind::rekey_child;
+}
+
 std::optional<Job> find_next_job(const SessionState& state, const IkeSa& sa) {
   if (sa.request) return std::nullopt;
   if (sa.lifecycle.phase == SaPhase::deleting) return Job{immediate_time, JobKind::delete_ike_sa};
@@ -50,16 +57,19 @@ std::optional<Job> find_next_job(const SessionState& state, const IkeSa& sa) {
   if (!sa.lifecycle.is_established() || state.has_pending_ike_rekey(sa.chain_id)) {
     return std::nullopt;
   }
-  if (sa.unverified_path) {
-    return Job{immediate_time, sa.path_check_phase == PathCheckPhase::rekey ? JobKind::rekey_ike_sa
-                                                                            : JobKind::check_path};
-  }
   std::optional<Job> next;
   const auto consider_job = [&](const Job& job) {
+    if (awaits_incomplete_sa(sa, job.kind)) return;
     if (!next || std::tie(job.start_time, job.kind) < std::tie(next->start_time, next->kind)) {
       next = job;
     }
   };
+  if (sa.unverified_path) {
+    consider_job({immediate_time, sa.path_check_phase == PathCheckPhase::rekey
+                                      ? JobKind::rekey_ike_sa
+                                      : JobKind::check_path});
+    return next;
+  }
   if (sa.liveness_check_time) consider_job({*sa.liveness_check_time, JobKind::check_liveness});
   if (sa.reauthentication.notice_time) {
     consider_job({*sa.reauthentication.notice_time, JobKind::request_reauthentication});
@@ -147,7 +157,8 @@ void expire_request(Transition& transition, IkeSa& sa) {
     mark_unconfirmed(transition, sa);
   }
   const bool is_repeatable_handshake =
-      policy.initiates_handshakes && sa.find_task<AuthTask>() != nullptr;
+      policy.initiates_handshakes &&
+      (sa.find_task<AuthTask>() != nullptr || sa.find_task<IntermediateTask>() != nullptr);
   if (sa.request->transmission_count < policy.max_transmission_count &&
       !(is_repeatable_handshake && sa.request->transmission_count >= max_auth_transmission_count)) {
     transition.transmit_request(sa);
@@ -169,6 +180,10 @@ void expire_timers(Transition& transition) {
   for (IkeSa& sa : transition.state.ike_sas) {
     expire_request(transition, sa);
     expire_phase(transition, sa.lifecycle);
+    if (sa.incomplete_sa && sa.incomplete_sa->expiry_time <= transition.context.wall_time) {
+      sa.incomplete_sa.reset();
+      transition.effects.must_store = true;
+    }
     sa.request_fragments.discard_expired_fragments(transition.context.current_time);
     sa.response_fragments.discard_expired_fragments(transition.context.current_time);
   }
@@ -199,6 +214,7 @@ std::optional<TimePoint> find_next_deadline(const SessionState& state, TimePoint
     if (const auto job = find_next_job(state, sa)) consider_wall_time(job->start_time);
     consider_wall_time(get_phase_end_time(sa.lifecycle));
     consider_wall_time(sa.get_reauthentication_deadline());
+    if (sa.incomplete_sa) consider_wall_time(sa.incomplete_sa->expiry_time);
   }
   for (const ChildSa& child : state.children) {
     consider_wall_time(get_phase_end_time(child.lifecycle));

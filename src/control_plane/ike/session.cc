@@ -314,6 +314,11 @@ bool Session::uses_encapsulation(SaId child_id) const {
   return sa != nullptr && sa->uses_encapsulation;
 }
 
+const IkeSaKeys* Session::find_active_keys() const {
+  const IkeSa* sa = state_.find_active_ike_sa();
+  return sa != nullptr ? &sa->keys : nullptr;
+}
+
 bool Session::is_established() const {
   return std::ranges::any_of(
       state_.children, [&](const ChildSa& child) { return is_outbound_enabled(state_, child); });

@@ -23,9 +23,9 @@ namespace ipsecgw::ike {
 // To roll back a step whose datagrams have not left, assign an earlier copy or restore the stored
 // state. Otherwise keep the object between steps, because retransmission timers are not stored.
 //
-// Diffie-Hellman runs only in start_handshake(), in handle_timeout(), and in handle_datagram() if
+// A key exchange runs only in start_handshake(), in handle_timeout(), and in handle_datagram() if
 // Header::may_need_key_exchange(). Commands that need it only make the deadline due.
-// Signatures are made and verified only while handling IKE_SA_INIT and IKE_AUTH messages.
+// Signatures are made and verified only while handling the messages of a handshake.
 class Session {
  public:
   [[nodiscard]] SecretBytes serialize_state() const;
@@ -80,8 +80,8 @@ class Session {
   [[nodiscard]] Effects drop_peer(const StepContext& context);
   // As drop_peer(), but the peer gets a DELETE if it returns.
   [[nodiscard]] Effects displace_peer(const StepContext& context);
-  // Call it after a change of the policy. It abandons a handshake that awaits IKE_SA_INIT's
-  // response, deletes the children of removed prefixes and requests those of added ones.
+  // Call it after a change of the policy. It abandons a handshake that has not reached
+  // IKE_AUTH, deletes the children of removed prefixes and requests those of added ones.
   [[nodiscard]] Effects apply_policy(const StepContext& context);
   // Removes the children at once. The session is empty when the peer has answered or timed out.
   [[nodiscard]] Effects delete_all_sas(const StepContext& context);
@@ -113,6 +113,8 @@ class Session {
   [[nodiscard]] std::optional<Path> get_path(SaId child_id = 0) const;
   // Whether ESP on that path is encapsulated in UDP. Always so with forces_encapsulation.
   [[nodiscard]] bool uses_encapsulation(SaId child_id = 0) const;
+  // Those of the established IKE SA of the latest handshake that answers. Null without one.
+  [[nodiscard]] const IkeSaKeys* find_active_keys() const;
   // Whether some child has is_outbound_enabled.
   [[nodiscard]] bool is_established() const;
   // Whether a handshake of the local end is in progress.

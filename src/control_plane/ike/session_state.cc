@@ -25,6 +25,7 @@ void move_timers_back(Duration offset, SessionState& state) {
   for (IkeSa& sa : state.ike_sas) {
     move_lifecycle(sa.lifecycle);
     if (sa.liveness_check_time) move_time(*sa.liveness_check_time);
+    if (sa.incomplete_sa) move_time(sa.incomplete_sa->expiry_time);
     if (sa.reauthentication.time) move_time(*sa.reauthentication.time);
     if (sa.reauthentication.notice_time) move_time(*sa.reauthentication.notice_time);
   }

@@ -110,20 +110,32 @@ struct SaInitTask {
   Bytes cookie;
   Path nat_t_path;
 };
+struct IntermediateTask {
+  Transcript transcript;
+  KemShare kem_share;
+  PayloadChain request;
+};
 struct AuthTask {
   Transcript transcript;
   ChildOffer child_offer;
+};
+// A CREATE_CHILD_SA task has it while its IKE_FOLLOWUP_KE request is pending. See follow_up.h.
+struct FollowUp {
+  KemShare kem_share;
+  Payloads first_response;  // That of CREATE_CHILD_SA, without notifications.
 };
 struct CreateChildTask {
   KeyShare key_share;
   ChildOffer child_offer;
   SaId rekeyed_child_id = 0;  // Zero for an additional child.
   Bytes collision_nonce;
+  std::optional<FollowUp> follow_up;
 };
 struct RekeyIkeTask {
   KeyShare key_share;
   IkeSpi new_local_spi = 0;
   Bytes collision_nonce;
+  std::optional<FollowUp> follow_up;
 };
 struct DeleteChildrenTask {
   std::vector<SaId> child_ids;
@@ -133,8 +145,29 @@ struct LivenessTask {
   Bytes cookie;  // The COOKIE2 of a path check, or empty.
 };
 
-using Task = std::variant<LivenessTask, SaInitTask, AuthTask, CreateChildTask, RekeyIkeTask,
-                          DeleteChildrenTask, DeleteIkeTask>;
+using Task = std::variant<LivenessTask, SaInitTask, IntermediateTask, AuthTask, CreateChildTask,
+                          RekeyIkeTask, DeleteChildrenTask, DeleteIkeTask>;
+
+// What the local end has agreed to in its response to CREATE_CHILD_SA.
+struct AcceptedChild {
+  EspSuite suite;
+  Spi inbound_spi = 0;
+  Spi outbound_spi = 0;
+  ChildSelectors selectors;
+  SaId rekeyed_child_id = 0;  // Zero for an additional child.
+};
+struct AcceptedIkeRekey {
+  IkeSuite suite;
+  IkeSpi local_spi = 0;
+  IkeSpi peer_spi = 0;
+};
+
+// An SA that the peer has requested, and whose keys lack the secret of its IKE_FOLLOWUP_KE.
+struct IncompleteSa {
+  std::variant<AcceptedChild, AcceptedIkeRekey> terms;
+  KeyAgreement agreement;
+  WallTime expiry_time;
+};
 
 // Where a request has gone since its IKE SA got its unverified_path. The numeric values are stored.
 enum class RequestRoute : std::uint8_t {
@@ -202,6 +235,7 @@ struct IkeSa {
   std::vector<Bytes> later_response_fragments;
   bool is_last_response_for_liveness = false;
   SaId last_response_child_id = 0;  // The child that it created, which the peer may still lack.
+  std::optional<IncompleteSa> incomplete_sa;
 
   // A rekey preserves these.
   bool uses_mobike = false;
@@ -219,6 +253,11 @@ struct IkeSa {
   }
   // The inbound SPI of the child that the pending request creates, or zero.
   [[nodiscard]] Spi get_pending_inbound_spi() const;
+  // Returns the terms of incomplete_sa if they have type T, or else null.
+  template <typename T>
+  [[nodiscard]] const T* find_incomplete_terms() const {
+    return incomplete_sa ? std::get_if<T>(&incomplete_sa->terms) : nullptr;
+  }
   // Returns the task of the pending request if it has type T, or else null.
   template <typename T>
   [[nodiscard]] T* find_task() {

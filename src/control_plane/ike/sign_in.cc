@@ -2,6 +2,7 @@
 
 #include "control_plane/ike/encoding/wire.h"
 #include "control_plane/ike/fragmentation.h"
+#include "control_plane/ike/ppk.h"
 
 namespace ipsecgw::ike {
 
@@ -10,8 +11,9 @@ SignIn::SignIn(HalfOpenSa half_open_sa, AuthRequest first_request, ByteSpan firs
     : half_open_sa_(std::move(half_open_sa)),
       first_request_(std::move(first_request)),
       random_(random),
-      message_id_(auth_message_id),
+      message_id_(half_open_sa_.get_keys().get_auth_message_id()),
       eap_(std::move(eap_challenge)) {
+  select_auth_without_ppk(first_request_.payloads);  // An endpoint has no PPK.
   result_.set_first_request(copy_to_string(first_message));
 }
 
@@ -40,12 +42,13 @@ Expected<bool, SignInFailure> SignIn::handle_request(ByteSpan message,
   if (header->message_id == message_id_) return true;
   if (header->message_id != message_id_ + 1 || stage_ != Stage::eap) return false;
   ++message_id_;
-  const Negotiated<Payloads> request = parse_payloads(*chain);
+  Negotiated<Payloads> request = parse_payloads(*chain);
   if (!request) {
     stage_ = Stage::refused;
     set_response({.notifies = {request.error().notify}});
     return make_unexpected(SignInFailure{"eap_failed", request.error().to_string()});
   }
+  select_auth_without_ppk(*request);
   RETURN_IF_ERROR(continue_eap(*request, find_password, cookie_rule));
   return true;
 }
@@ -71,6 +74,9 @@ Expected<void, SignInFailure> SignIn::continue_eap(const Payloads& request,
   }
   if (!verify_eap_auth(request.auth_body, cookie_rule)) {
     refuse_request(NotifyType::authentication_failed);
+    if (const auto use = check_ppk_use(/*has_ppk=*/false, request); !use) {
+      return make_unexpected(SignInFailure{use.error().event_kind, use.error().message});
+    }
     return make_unexpected(
         SignInFailure{"eap_failed", "the client's AUTH payload does not match the key from EAP"});
   }
@@ -101,10 +107,9 @@ void SignIn::set_response(const Payloads& payloads) {
   const IkeSaKeys& keys = half_open_sa_.get_keys();
   const Header header =
       make_header(keys, ExchangeType::ike_auth, message_id_, /*is_response=*/true);
-  EncryptedMessage message = encrypt_fragments(
-      keys, header, payloads, half_open_sa_.get_max_message_size(), iv_allocator_, random_);
-  response_ = std::move(message.later_fragments);
-  response_.insert(response_.begin(), std::move(message.first_datagram));
+  response_ = encrypt_fragments(keys, header, payloads, half_open_sa_.get_max_message_size(),
+                                iv_allocator_, random_)
+                  .take_datagrams();
 }
 
 void SignIn::set_authenticated(const Payloads& last_response) {

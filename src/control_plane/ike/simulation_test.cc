@@ -83,7 +83,8 @@ class Simulation : public SessionPair {
   // Under one key, an IV may repeat only with the whole message.
   void check_iv_is_unique(const Bytes& message) {
     const Header header = parse_header(message).value();
-    const auto iv = read_big_endian<std::uint64_t>(&message.at(Header::size + 4));
+    const std::size_t iv_offset = Header::size + (find_fragment_position(message) ? 8 : 4);
+    const auto iv = read_big_endian<std::uint64_t>(&message.at(iv_offset));
     const auto entry = messages_by_iv_.try_emplace({header.get_receiver_spi(), iv}, message).first;
     EXPECT_EQ(entry->second, message);
   }
@@ -147,6 +148,25 @@ TEST(SimulationTest, CollidingRekeysLeaveNoGapUnderLossDuplicationAndFailover) {
     ASSERT_NO_FATAL_FAILURE(simulation.simulate_for(10min, conditions));
     EXPECT_GT(simulation.gateway.count_events(EventKind::child_rekeyed), 0);
     EXPECT_GT(simulation.gateway.count_events(EventKind::ike_sa_rekeyed), 0);
+    simulation.expect_convergence();
+  }
+}
+
+TEST(SimulationTest, CollidingRekeysWithMlKemLeaveNoGapUnderLossDuplicationAndFailover) {
+  const NetworkConditions conditions{.max_extra_delay = 1500ms,
+                                     .loss_percent = 8,  // Of each fragment.
+                                     .duplication_percent = 15,
+                                     .failover_percent = 10};
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Simulation simulation(seed, /*child_count=*/1 + seed % 3);
+    simulation.enable_kem(Kem::ml_kem_768);
+    simulation.peer.policy.esp.groups = simulation.gateway.policy.esp.groups = {DhGroup::x25519};
+    simulation.set_lifetimes(40s, 60s);
+    simulation.connect_peer();
+    ASSERT_NO_FATAL_FAILURE(simulation.simulate_for(10min, conditions));
+    for (const EventKind kind : {EventKind::child_rekeyed, EventKind::ike_sa_rekeyed})
+      EXPECT_THAT(simulation.gateway.get_event_reason(kind), testing::HasSubstr("mlkem768"));
     simulation.expect_convergence();
   }
 }

@@ -108,6 +108,8 @@ void encode_value(const IkeSaKeys& keys, stored::IkeSaKeys* message) {
   message->set_prf(static_cast<TransformCode>(keys.suite.prf));
   message->set_integrity(static_cast<TransformCode>(keys.suite.integrity));
   message->set_group(static_cast<TransformCode>(keys.suite.group));
+  message->set_kem(static_cast<TransformCode>(keys.suite.kem));
+  message->set_has_ppk(keys.has_ppk);
   encode_value(keys.material, message->mutable_material());
   encode_value(keys.alternative_material, message->mutable_alternative_material());
 }
@@ -117,9 +119,10 @@ IkeSaKeys decode_value(const stored::IkeSaKeys& message) {
           .initiator_spi = message.initiator_spi(),
           .responder_spi = message.responder_spi(),
           .suite = {Cipher{message.cipher()}, Prf{message.prf()}, Integrity{message.integrity()},
-                    DhGroup{message.group()}},
+                    DhGroup{message.group()}, Kem{message.kem()}},
           .material = decode_secret(message.material()),
-          .alternative_material = decode_secret(message.alternative_material())};
+          .alternative_material = decode_secret(message.alternative_material()),
+          .has_ppk = message.has_ppk()};
 }
 
 void encode_value(const Transcript& transcript, stored::Transcript* message) {
@@ -127,12 +130,14 @@ void encode_value(const Transcript& transcript, stored::Transcript* message) {
   encode_value(transcript.response, message->mutable_response());
   encode_value(transcript.nonces.initiator, message->mutable_initiator_nonce());
   encode_value(transcript.nonces.responder, message->mutable_responder_nonce());
+  encode_value(transcript.intermediate_auth, message->mutable_intermediate_auth());
 }
 
 Transcript decode_value(const stored::Transcript& message) {
   return {decode_bytes(message.request()),
           decode_bytes(message.response()),
-          {decode_bytes(message.initiator_nonce()), decode_bytes(message.responder_nonce())}};
+          {decode_bytes(message.initiator_nonce()), decode_bytes(message.responder_nonce())},
+          decode_bytes(message.intermediate_auth())};
 }
 
 void encode_value(const KeyShare& share, stored::KeyShare* message) {
@@ -184,6 +189,36 @@ ChildOffer decode_value(const stored::ChildOffer& message) {
   return {message.inbound_spi(), decode_selectors(message)};
 }
 
+void encode_kem_exchange(const KemShare& share, const PayloadChain& chain,
+                         stored::KemExchange* message) {
+  message->set_kem(static_cast<TransformCode>(share.kem));
+  encode_value(share.private_key, message->mutable_private_key());
+  message->set_first_payload_type(static_cast<std::uint32_t>(chain.first_type));
+  encode_value(chain.bytes, message->mutable_payloads());
+}
+
+KemShare decode_kem_share(const stored::KemExchange& message) {
+  return {Kem{message.kem()}, decode_secret(message.private_key())};
+}
+
+PayloadChain decode_chain(const stored::KemExchange& message) {
+  return {static_cast<PayloadType>(message.first_payload_type()), decode_bytes(message.payloads())};
+}
+
+void encode_follow_up(const std::optional<FollowUp>& follow_up, stored::PendingRequest* message) {
+  if (!follow_up) return;
+  encode_kem_exchange(follow_up->kem_share,
+                      encode_payloads(follow_up->first_response, ExchangeType::create_child_sa),
+                      message->mutable_kem_exchange());
+}
+
+// The task fails on payloads that cannot be parsed, because they then have no proposal.
+std::optional<FollowUp> decode_follow_up(const stored::PendingRequest& message) {
+  if (!message.has_kem_exchange()) return std::nullopt;
+  return FollowUp{decode_kem_share(message.kem_exchange()),
+                  parse_payloads(decode_chain(message.kem_exchange())).value_or(Payloads())};
+}
+
 struct TaskEncoder {
   stored::PendingRequest* message;
 
@@ -197,6 +232,11 @@ struct TaskEncoder {
     encode_value(task.cookie, message->mutable_cookie());
     encode_value(task.nat_t_path, message->mutable_nat_t_path());
   }
+  void operator()(const IntermediateTask& task) const {
+    message->set_task_kind(stored::PendingRequest::INTERMEDIATE);
+    encode_value(task.transcript, message->mutable_transcript());
+    encode_kem_exchange(task.kem_share, task.request, message->mutable_kem_exchange());
+  }
   void operator()(const AuthTask& task) const {
     message->set_task_kind(stored::PendingRequest::AUTH);
     encode_value(task.transcript, message->mutable_transcript());
@@ -207,12 +247,14 @@ struct TaskEncoder {
     encode_value(task.key_share, message->mutable_key_share());
     encode_value(task.child_offer, message->mutable_child_offer());
     message->set_rekeyed_child_id(task.rekeyed_child_id);
+    encode_follow_up(task.follow_up, message);
     encode_value(task.collision_nonce, message->mutable_collision_nonce());
   }
   void operator()(const RekeyIkeTask& task) const {
     message->set_task_kind(stored::PendingRequest::REKEY_IKE);
     encode_value(task.key_share, message->mutable_key_share());
     message->set_new_local_spi(task.new_local_spi);
+    encode_follow_up(task.follow_up, message);
     encode_value(task.collision_nonce, message->mutable_collision_nonce());
   }
   void operator()(const DeleteChildrenTask& task) const {
@@ -229,14 +271,19 @@ Task decode_task(const stored::PendingRequest& message) {
     case stored::PendingRequest::SA_INIT:
       return SaInitTask{decode_value(message.key_share()), decode_bytes(message.cookie()),
                         decode_value(message.nat_t_path())};
+    case stored::PendingRequest::INTERMEDIATE:
+      return IntermediateTask{decode_value(message.transcript()),
+                              decode_kem_share(message.kem_exchange()),
+                              decode_chain(message.kem_exchange())};
     case stored::PendingRequest::AUTH:
       return AuthTask{decode_value(message.transcript()), decode_value(message.child_offer())};
     case stored::PendingRequest::CREATE_CHILD:
       return CreateChildTask{decode_value(message.key_share()), decode_value(message.child_offer()),
-                             message.rekeyed_child_id(), decode_bytes(message.collision_nonce())};
+                             message.rekeyed_child_id(), decode_bytes(message.collision_nonce()),
+                             decode_follow_up(message)};
     case stored::PendingRequest::REKEY_IKE:
       return RekeyIkeTask{decode_value(message.key_share()), message.new_local_spi(),
-                          decode_bytes(message.collision_nonce())};
+                          decode_bytes(message.collision_nonce()), decode_follow_up(message)};
     case stored::PendingRequest::DELETE_CHILDREN:
       return DeleteChildrenTask{{message.child_ids().begin(), message.child_ids().end()}};
     case stored::PendingRequest::DELETE_IKE:
@@ -253,6 +300,72 @@ void encode_value(const SaOrigin& origin, proto::SaOrigin* message) {
 
 SaOrigin decode_value(const proto::SaOrigin& message) {
   return {message.lineage(), message.serial_number()};
+}
+
+void encode_value(const ChildSa& child, stored::ChildSa* message) {
+  encode_child_parameters(child, child.selectors, *message->mutable_parameters());
+  message->set_chain_id(child.chain_id);
+  encode_value(child.lifecycle, message->mutable_lifecycle());
+  message->set_cipher(static_cast<TransformCode>(child.suite.cipher));
+  message->set_group(static_cast<TransformCode>(child.suite.group));
+  message->set_integrity(static_cast<TransformCode>(child.suite.integrity));
+  message->set_kem(static_cast<TransformCode>(child.suite.kem));
+  message->set_successor_id(child.successor_id);
+  message->set_awaits_confirmation(child.awaits_confirmation);
+}
+
+ChildSa decode_value(const stored::ChildSa& message) {
+  const proto::ChildSaParameters& parameters = message.parameters();
+  return {
+      .id = parameters.sa_id(),
+      .chain_id = message.chain_id(),
+      .lifecycle = decode_value(message.lifecycle()),
+      .inbound_spi = parameters.inbound_spi(),
+      .outbound_spi = parameters.outbound_spi(),
+      .suite = {Cipher{message.cipher()}, parameters.uses_esn() ? Esn::enabled : Esn::disabled,
+                DhGroup{message.group()}, Integrity{message.integrity()}, Kem{message.kem()}},
+      .keys = {decode_secret(parameters.inbound_key()), decode_secret(parameters.outbound_key())},
+      .selectors = decode_selectors(parameters),
+      .successor_id = message.successor_id(),
+      .awaits_confirmation = message.awaits_confirmation(),
+      .origin = decode_value(parameters.origin())};
+}
+
+void encode_value(const IncompleteSa& incomplete_sa, stored::IncompleteSa* message) {
+  if (const auto* child = std::get_if<AcceptedChild>(&incomplete_sa.terms)) {
+    encode_value(ChildSa{.inbound_spi = child->inbound_spi,
+                         .outbound_spi = child->outbound_spi,
+                         .suite = child->suite,
+                         .selectors = child->selectors},
+                 message->mutable_child());
+    message->set_rekeyed_child_id(child->rekeyed_child_id);
+  } else {
+    const auto& rekey = std::get<AcceptedIkeRekey>(incomplete_sa.terms);
+    encode_value(IkeSaKeys{Role::responder, rekey.peer_spi, rekey.local_spi, rekey.suite},
+                 message->mutable_ike_rekey());
+  }
+  const KeyAgreement& agreement = incomplete_sa.agreement;
+  encode_value(agreement.nonces.initiator, message->mutable_initiator_nonce());
+  encode_value(agreement.nonces.responder, message->mutable_responder_nonce());
+  encode_value(agreement.shared_secret, message->mutable_shared_secret());
+  message->set_expiry_time(encode_time(incomplete_sa.expiry_time));
+}
+
+IncompleteSa decode_value(const stored::IncompleteSa& message) {
+  IncompleteSa incomplete_sa{.agreement = {Role::responder,
+                                           {decode_bytes(message.initiator_nonce()),
+                                            decode_bytes(message.responder_nonce())},
+                                           decode_secret(message.shared_secret())},
+                             .expiry_time = decode_time(message.expiry_time())};
+  if (message.has_child()) {
+    const ChildSa child = decode_value(message.child());
+    incomplete_sa.terms = AcceptedChild{child.suite, child.inbound_spi, child.outbound_spi,
+                                        child.selectors, message.rekeyed_child_id()};
+  } else {
+    const IkeSaKeys keys = decode_value(message.ike_rekey());
+    incomplete_sa.terms = AcceptedIkeRekey{keys.suite, keys.responder_spi, keys.initiator_spi};
+  }
+  return incomplete_sa;
 }
 
 void encode_value(const IkeSa& sa, stored::IkeSa* message) {
@@ -296,6 +409,7 @@ void encode_value(const IkeSa& sa, stored::IkeSa* message) {
   message->set_is_last_response_for_liveness(sa.is_last_response_for_liveness);
   message->set_last_response_child_id(sa.last_response_child_id);
   encode_value(sa.later_response_fragments, message->mutable_later_response_fragments());
+  if (sa.incomplete_sa) encode_value(*sa.incomplete_sa, message->mutable_incomplete_sa());
   message->set_uses_mobike(sa.uses_mobike);
   message->set_max_message_size(static_cast<std::uint32_t>(sa.max_message_size));
   if (sa.peer_certificates) *message->mutable_peer_certificates() = *sa.peer_certificates;
@@ -314,6 +428,7 @@ IkeSa decode_value(const stored::IkeSa& message) {
            .is_last_response_for_liveness = message.is_last_response_for_liveness(),
            .last_response_child_id = message.last_response_child_id()};
   sa.requested_child_origin = decode_value(message.requested_child_origin());
+  if (message.has_incomplete_sa()) sa.incomplete_sa = decode_value(message.incomplete_sa());
   sa.uses_mobike = message.uses_mobike();
   sa.max_message_size = message.max_message_size();
   if (message.has_peer_certificates()) {
@@ -350,36 +465,9 @@ IkeSa decode_value(const stored::IkeSa& message) {
   return sa;
 }
 
-void encode_value(const ChildSa& child, stored::ChildSa* message) {
-  encode_child_parameters(child, child.selectors, *message->mutable_parameters());
-  message->set_chain_id(child.chain_id);
-  encode_value(child.lifecycle, message->mutable_lifecycle());
-  message->set_cipher(static_cast<TransformCode>(child.suite.cipher));
-  message->set_group(static_cast<TransformCode>(child.suite.group));
-  message->set_integrity(static_cast<TransformCode>(child.suite.integrity));
-  message->set_successor_id(child.successor_id);
-  message->set_awaits_confirmation(child.awaits_confirmation);
-}
-
-ChildSa decode_value(const stored::ChildSa& message) {
-  const proto::ChildSaParameters& parameters = message.parameters();
-  return {
-      .id = parameters.sa_id(),
-      .chain_id = message.chain_id(),
-      .lifecycle = decode_value(message.lifecycle()),
-      .inbound_spi = parameters.inbound_spi(),
-      .outbound_spi = parameters.outbound_spi(),
-      .suite = {Cipher{message.cipher()}, parameters.uses_esn() ? Esn::enabled : Esn::disabled,
-                DhGroup{message.group()}, Integrity{message.integrity()}},
-      .keys = {decode_secret(parameters.inbound_key()), decode_secret(parameters.outbound_key())},
-      .selectors = decode_selectors(parameters),
-      .successor_id = message.successor_id(),
-      .awaits_confirmation = message.awaits_confirmation(),
-      .origin = decode_value(parameters.origin())};
-}
-
 void wipe_secrets(stored::HalfOpenSa& message) {
   wipe_field(message.mutable_keys()->mutable_material());
+  wipe_field(message.mutable_intermediate_material());
 }
 
 void wipe_secrets(stored::Session& message) {
@@ -389,6 +477,10 @@ void wipe_secrets(stored::Session& message) {
     if (sa.request().has_key_share()) {
       wipe_field(sa.mutable_request()->mutable_key_share()->mutable_private_key());
     }
+    if (sa.request().has_kem_exchange()) {
+      wipe_field(sa.mutable_request()->mutable_kem_exchange()->mutable_private_key());
+    }
+    if (sa.has_incomplete_sa()) wipe_field(sa.mutable_incomplete_sa()->mutable_shared_secret());
   }
   for (stored::ChildSa& child : *message.mutable_children()) {
     wipe_field(child.mutable_parameters()->mutable_inbound_key());
@@ -466,7 +558,12 @@ Expected<Session> Session::restore_state(ByteSpan serialized) {
   SessionState& state = session.state_;
   for (const auto& sa : message.ike_sas()) state.ike_sas.push_back(decode_value(sa));
   for (const auto& child : message.children()) state.children.push_back(decode_value(child));
-  for (const IkeSa& sa : state.ike_sas) RETURN_IF_ERROR(check_suite(sa.keys.suite));
+  for (const IkeSa& sa : state.ike_sas) {
+    RETURN_IF_ERROR(check_suite(sa.keys.suite));
+    if (!sa.incomplete_sa) continue;
+    RETURN_IF_ERROR(std::visit([](const auto& terms) { return check_suite(terms.suite); },
+                               sa.incomplete_sa->terms));
+  }
   for (const ChildSa& child : state.children) RETURN_IF_ERROR(check_suite(child.suite));
   state.child_requests = decode_value(message.child_requests());
   for (const auto& entry : message.accepted_handshakes()) {
@@ -486,6 +583,8 @@ SecretBytes HalfOpenSa::serialize_state() const {
   encode_value(keys_, message.mutable_keys());
   encode_value(transcript_, message.mutable_transcript());
   encode_value(sa_init_path_, message.mutable_sa_init_path());
+  encode_value(intermediate_response_, message.mutable_intermediate_response());
+  encode_value(intermediate_material_, message.mutable_intermediate_material());
   message.set_store_revision(store_revision_);
   message.set_uses_encapsulation(uses_encapsulation_);
   message.set_max_message_size(static_cast<std::uint32_t>(max_message_size_));
@@ -501,6 +600,8 @@ Expected<HalfOpenSa> HalfOpenSa::restore_state(ByteSpan serialized) {
   RETURN_IF_ERROR(check_suite(sa.keys_.suite));
   sa.transcript_ = decode_value(message.transcript());
   sa.sa_init_path_ = decode_value(message.sa_init_path());
+  sa.intermediate_response_ = decode_value(message.intermediate_response());
+  sa.intermediate_material_ = decode_secret(message.intermediate_material());
   sa.store_revision_ = message.store_revision();
   sa.uses_encapsulation_ = message.uses_encapsulation();
   sa.max_message_size_ = message.max_message_size();

@@ -27,7 +27,8 @@ EncryptedMessage encrypt_payloads(const StepContext& context, const IkeSa& sa,
 }
 
 bool is_temporary(const Failure& failure) {
-  return failure.notify.type == NotifyType::temporary_failure;
+  return failure.notify.type == NotifyType::temporary_failure ||
+         failure.notify.type == NotifyType::state_not_found;
 }
 
 }  // namespace
@@ -47,6 +48,7 @@ void Transition::report_failure(Side initiator, const Failure& failure) {
   if (initiator == Side::peer && failure.notify.type == NotifyType::invalid_ke_payload) return;
   report_event(is_temporary(failure) ? EventKind::rekey_postponed : EventKind::negotiation_failed,
                initiator, failure.to_string());
+  effects.events.back().cause = failure.cause;
 }
 
 void Transition::send_request(IkeSa& sa, PendingRequest request) {
@@ -66,11 +68,9 @@ void Transition::send_encrypted_request(IkeSa& sa, ExchangeType exchange_type,
   PendingRequest request{std::move(task), std::move(message.first_datagram), retry_count,
                          std::move(message.later_fragments)};
   if (!sa.keys.alternative_material.empty()) {
-    EncryptedMessage alternative =
-        encrypt_payloads(context, sa, sa.keys.make_alternative_keys(), header, payloads);
-    request.alternative_datagrams = std::move(alternative.later_fragments);
-    request.alternative_datagrams.insert(request.alternative_datagrams.begin(),
-                                         std::move(alternative.first_datagram));
+    request.alternative_datagrams =
+        encrypt_payloads(context, sa, sa.keys.make_alternative_keys(), header, payloads)
+            .take_datagrams();
   }
   send_request(sa, std::move(request));
 }

@@ -103,6 +103,12 @@ class LiveRestoreTest : public testing::Test, public AdminHarness {
     });
   }
 
+  void set_ppk(std::uint32_t number, std::string_view ppk) {
+    update_tunnel(number, "encrypted_ppk", [&](proto::TunnelRecord& tunnel) {
+      encrypt_ppk(master_key_, random, as_byte_span(ppk), tunnel);
+    });
+  }
+
   void set_max_tunnels(std::uint64_t count) {
     proto::AdminRequest request;
     request.mutable_update_tenant()->mutable_tenant()->set_name("acme");
@@ -137,6 +143,10 @@ class LiveRestoreTest : public testing::Test, public AdminHarness {
   }
   [[nodiscard]] std::string get_psk(std::uint32_t number) const {
     return copy_to_string(decrypt_psk(master_key_, get_tunnel(number)).value());
+  }
+
+  [[nodiscard]] std::string get_ppk(std::uint32_t number) const {
+    return copy_to_string(decrypt_ppk(master_key_, get_tunnel(number)).value());
   }
 
   void take_backup() {
@@ -218,6 +228,20 @@ TEST_F(LiveRestoreTest, RestoresAKeyOnlyWithReviveAll) {
   EXPECT_EQ(get_psk(0), "first key");
   set_psk(0, "first key");
   EXPECT_EQ(restore(all), "0") << "only the ciphertext differs";
+}
+
+TEST_F(LiveRestoreTest, PpkIsRestoredLikeThePreSharedKey) {
+  create_tunnel({0}, "key");
+  set_ppk(0, "first ppk");
+  take_backup();
+  set_ppk(0, "second ppk");
+
+  EXPECT_EQ(restore(tunnels), "0");
+  EXPECT_EQ(restore(all), "1");
+  EXPECT_EQ(get_ppk(0), "first ppk");
+  apply_request(make_delete_tunnel({"acme", "t0"}));
+  EXPECT_EQ(restore(tunnels), "1");
+  EXPECT_EQ(get_ppk(0), "first ppk") << "it is encrypted for the new uid";
 }
 
 TEST_F(LiveRestoreTest, RevivedTunnelHasItsGatewayIdAndKey) {

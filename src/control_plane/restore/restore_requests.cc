@@ -337,19 +337,28 @@ class RequestPlanner {
   // another.
   bool select_credentials(proto::TunnelRecord& tunnel, const proto::TunnelRecord* stored) {
     const Expected<SecretBytes> psk = decrypt_psk(master_key_, tunnel);
+    const Expected<SecretBytes> ppk = decrypt_ppk(master_key_, tunnel);
     tunnel.set_uid(stored != nullptr ? stored->uid() : random_.generate_integer<std::uint64_t>());
     if (stored == nullptr) {
       revived_names_.push_back(fmt::format("tunnel '{}'", format_key(get_name(tunnel))));
       tunnel.clear_former_reauth_lifetime_seconds();
       tunnel.clear_reauth_lifetime_change_count();
     } else if (!revives_all()) {
-      copy_fields(*stored, {"peer_id", "uses_certificates", "encrypted_psk"}, tunnel);
-      return true;
-    } else if (is_same_secret(psk, decrypt_psk(master_key_, *stored))) {
-      tunnel.set_encrypted_psk(stored->encrypted_psk());
+      copy_fields(*stored,
+                  {"peer_id", "uses_certificates", "encrypted_psk", "encrypted_ppk", "ppk_id"},
+                  tunnel);
       return true;
     }
-    if (psk) encrypt_psk(master_key_, random_, *psk, tunnel);
+    if (stored != nullptr && is_same_secret(psk, decrypt_psk(master_key_, *stored))) {
+      tunnel.set_encrypted_psk(stored->encrypted_psk());
+    } else if (psk) {
+      encrypt_psk(master_key_, random_, *psk, tunnel);
+    }
+    if (stored != nullptr && is_same_secret(ppk, decrypt_ppk(master_key_, *stored))) {
+      tunnel.set_encrypted_ppk(stored->encrypted_ppk());
+    } else if (ppk) {
+      encrypt_ppk(master_key_, random_, *ppk, tunnel);
+    }
     return true;
   }
 

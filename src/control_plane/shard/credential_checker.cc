@@ -1,5 +1,6 @@
 #include "control_plane/shard/credential_checker.h"
 
+#include "control_plane/ike/ppk.h"
 #include "control_plane/ike/signature_auth.h"
 #include "control_plane/shard/gateway_credentials.h"
 #include "control_plane/store/tunnel_secrets.h"
@@ -16,46 +17,59 @@ class CredentialCheck {
     const bool has_signature = ike::has_signature(request.payloads);
     for (const proto::TunnelRecord* tunnel : candidates) {
       if (tunnel->uses_certificates() != has_signature) continue;
+      proto::TunnelRecord& credentials = tunnels_.emplace_back();
+      credentials.set_uid(tunnel->uid());
+      credentials.set_encrypted_ppk(tunnel->encrypted_ppk());
       if (!has_signature) {
-        keys_.push_back(
-            {tunnel->uid(), get_secret_context(psk_label, *tunnel), tunnel->encrypted_psk()});
-      } else if (auto& trust = trust_policies_[tunnel->tenant()]; !trust) {
-        trust = create_trust_policy(context.state, tunnel->tenant());
+        credentials.set_encrypted_psk(tunnel->encrypted_psk());
+        continue;
       }
+      credentials.set_tenant(tunnel->tenant());
+      auto& trust = trust_policies_[tunnel->tenant()];
+      if (!trust) trust = create_trust_policy(context.state, tunnel->tenant());
     }
   }
 
   [[nodiscard]] CredentialVerdicts verify_request(const ike::HalfOpenSa& half_open_sa,
                                                   const ike::AuthRequest& request) const {
     CredentialVerdicts verdicts;
-    for (const auto& [name, trust] : trust_policies_) {
-      verdicts.certificates.emplace(
-          name, ike::verify_certificate_auth(*trust, half_open_sa.get_keys(),
-                                             half_open_sa.get_transcript(), request.payloads,
-                                             wall_time_));
-    }
-    for (const StoredKey& key : keys_) {
-      const Expected<SecretBytes> psk = master_key_.decrypt_secret(key.context, key.ciphertext);
-      if (!psk) {
+    // A tenant's tunnels with one PPK, or with none, share a verdict.
+    std::map<std::pair<std::string, SecretBytes>, std::uint64_t> verified_uids;
+    for (const proto::TunnelRecord& tunnel : tunnels_) {
+      const Expected<SecretBytes> ppk = decrypt_ppk(master_key_, tunnel);
+      if (!ppk) {
+        verdicts.decryption_error = ppk.error().message;
+      } else if (!trust_policies_.empty()) {
+        const auto [entry, is_new] =
+            verified_uids.try_emplace({tunnel.tenant(), *ppk}, tunnel.uid());
+        verdicts.certificates.emplace(
+            tunnel.uid(), is_new ? verify_certificate(tunnel, *ppk, half_open_sa, request.payloads)
+                                 : verdicts.certificates.at(entry->second));
+      } else if (const Expected<SecretBytes> psk = decrypt_psk(master_key_, tunnel); !psk) {
         verdicts.decryption_error = psk.error().message;
-      } else if (half_open_sa.verify_psk(request, *psk)) {
-        verdicts.psk_tunnel_uids.insert(key.tunnel_uid);
+      } else if (half_open_sa.verify_psk(request, *psk, *ppk)) {
+        verdicts.psk_tunnel_uids.insert(tunnel.uid());
       }
     }
     return verdicts;
   }
 
  private:
-  struct StoredKey {
-    std::uint64_t tunnel_uid;
-    std::string context;
-    std::string ciphertext;
-  };
+  [[nodiscard]] ike::CertificateVerdict verify_certificate(const proto::TunnelRecord& tunnel,
+                                                           ByteSpan ppk,
+                                                           const ike::HalfOpenSa& half_open_sa,
+                                                           ike::Payloads payloads) const {
+    ike::IkeSaKeys keys = half_open_sa.get_keys();
+    RETURN_IF_ERROR(ike::apply_responder_ppk(ppk, keys, payloads));
+    return ike::verify_certificate_auth(*trust_policies_.at(tunnel.tenant()), keys,
+                                        half_open_sa.get_transcript(), payloads, wall_time_);
+  }
 
   MasterKey master_key_;
   WallTime wall_time_;
+  // Empty unless the request has a signature.
   std::map<std::string, std::shared_ptr<const ike::TrustPolicy>> trust_policies_;
-  std::vector<StoredKey> keys_;
+  std::vector<proto::TunnelRecord> tunnels_;  // Only the fields that name or hold a credential.
 };
 
 }  // namespace

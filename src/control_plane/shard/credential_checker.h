@@ -18,10 +18,9 @@ using CandidateTunnels = std::vector<const proto::TunnelRecord*>;
 struct CredentialVerdicts {
   [[nodiscard]] bool has_valid_credential() const;
 
-  // By the name of the tenant under whose authorities and revocation lists the request was
-  // verified.
-  std::map<std::string, ike::CertificateVerdict> certificates;
-  // The uid of each tunnel whose pre-shared key the request was signed with.
+  // By the uid of each tunnel with certificates.
+  std::map<std::uint64_t, ike::CertificateVerdict> certificates;
+  // The uid of each tunnel whose pre-shared key, and PPK if any, the request was signed with.
   std::set<std::uint64_t> psk_tunnel_uids;
   std::string decryption_error;  // Empty if every stored key was readable.
 };

@@ -14,6 +14,7 @@ Expected<ike::SaInitRequest, ike::SaInitRefusal> screen_request(
     bool forces_encapsulation) {
   const auto screen_with_policy = [&](ike::IkePolicy policy) {
     policy.forces_encapsulation = forces_encapsulation;
+    policy.kems = ike::list_supported_kems();
     return ike::screen_sa_init(datagram, policy, cookie_rule);
   };
   const auto has_no_proposal = [](const auto& result) {

@@ -21,6 +21,11 @@ std::optional<IncarnationId> select_backup(const ClusterState& state, const Inca
   return std::nullopt;
 }
 
+// It grows with each request after IKE_SA_INIT.
+std::pair<bool, std::size_t> get_progress(const ReplicatedHandshake& handshake) {
+  return {!handshake.half_open_sa.awaits_intermediate(), handshake.sign_in_requests.size()};
+}
+
 }  // namespace
 
 ReplicatedHandshake ReplicatedHandshake::create(const ControllerContext& context,
@@ -123,9 +128,7 @@ void HandshakeCopies::add_copy(ReplicatedHandshake handshake) {
   const ike::IkeSpi local_spi = handshake.half_open_sa.get_local_spi();
   if (const auto id = ids_by_local_spi_.find(local_spi); id != ids_by_local_spi_.end()) {
     ReplicatedHandshake& previous = entries_.at(id->second).handshake;
-    if (previous.sign_in_requests.size() < handshake.sign_in_requests.size()) {
-      previous = std::move(handshake);
-    }
+    if (get_progress(previous) < get_progress(handshake)) previous = std::move(handshake);
     return;
   }
   const IpAddress source = handshake.half_open_sa.get_sa_init_path().remote.address;

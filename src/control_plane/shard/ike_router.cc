@@ -44,8 +44,7 @@ void IkeRouter::handle_datagram(const proto::IkeDatagram& datagram) {
   if (const std::optional<TunnelReference> tunnel = directory_.find_by_proposed_spi(spi)) {
     std::ignore = forward_datagram(*tunnel, datagram, /*handshake=*/nullptr);
   }
-  if (header->exchange_type == ike::ExchangeType::ike_auth &&
-      deferred_count_ < max_deferred_count) {
+  if (header->continues_handshake() && deferred_count_ < max_deferred_count) {
     // The front ends' choice of controller may have changed since IKE_SA_INIT, and then every
     // retransmission arrives here too.
     proto::ControlMessage message;
@@ -91,7 +90,7 @@ void IkeRouter::handle_shard_message(const proto::ShardMessage& message) {
   if (message.acknowledged_copy_id() != 0) {
     return replicator_.handle_acknowledgement(message.acknowledged_copy_id());
   }
-  // A message without a tunnel is an IKE_AUTH request whose half-open SA the sender lacks.
+  // A message without a tunnel is a handshake's request whose half-open SA the sender lacks.
   if (message.tunnel_index() == 0) return continue_handshake(message.datagram());
   if (local_handler_(message)) return;
   defer_attempt([this, message] { return local_handler_(message); }, min_retry_delay);
@@ -101,7 +100,8 @@ void IkeRouter::continue_handshake(const proto::IkeDatagram& datagram) {
   const Expected<ike::Header> header = ike::parse_header(as_byte_span(datagram.payload()));
   if (!header || directory_.find_by_spi(header->get_receiver_spi())) return;
   if (Handshake* handshake = half_open_.find_handshake(header->get_receiver_spi())) {
-    std::ignore = route_auth_request(*handshake, datagram);  // On failure, the peer retransmits.
+    std::ignore =
+        route_handshake_request(*handshake, datagram);  // On failure, the peer retransmits.
   }
 }
 
@@ -110,7 +110,41 @@ bool IkeRouter::route_datagram(ike::IkeSpi local_spi, const proto::IkeDatagram& 
     return forward_datagram(*tunnel, datagram, /*handshake=*/nullptr);
   }
   Handshake* handshake = half_open_.find_handshake(local_spi);
-  return handshake != nullptr && route_auth_request(*handshake, datagram);
+  return handshake != nullptr && route_handshake_request(*handshake, datagram);
+}
+
+bool IkeRouter::route_handshake_request(Handshake& handshake, const proto::IkeDatagram& datagram) {
+  const ike::Header header = ike::parse_header(as_byte_span(datagram.payload())).value();
+  if (header.exchange_type != ike::ExchangeType::ike_intermediate) {
+    return route_auth_request(handshake, datagram);
+  }
+  handle_intermediate_request(handshake, datagram);
+  return true;
+}
+
+// The encapsulation runs on the event loop. It follows a Diffie-Hellman exchange, at most once.
+void IkeRouter::handle_intermediate_request(Handshake& handshake,
+                                            const proto::IkeDatagram& datagram) {
+  ike::HalfOpenSa& sa = handshake.half_open_sa;
+  const ike::Datagram request = to_ike_datagram(datagram);
+  const auto bind_response = [&] {
+    return [this, frontend = to_incarnation_id(datagram.frontend()), path = request.path,
+            response = sa.get_intermediate_response()] {
+      for (const Bytes& payload : response)
+        send_ike_datagram(context_.transport, frontend, {path, payload});
+    };
+  };
+  if (!sa.awaits_intermediate()) {
+    if (sa.is_retransmitted_intermediate(request.payload)) bind_response()();
+    return;
+  }
+  if (ike::find_fragment_position(request.payload)) return handle_fragment(handshake, datagram);
+  if (const auto result = sa.answer_intermediate(request.payload, context_.random); !result) {
+    telemetry_.report_refused_handshake("invalid_public_value", request.path.remote,
+                                        result.error().to_string());
+  }
+  // The peer's next request is under the new keys, so the backup gets them first.
+  if (!sa.awaits_intermediate()) replicator_.send_copy(handshake, bind_response());
 }
 
 bool IkeRouter::route_auth_request(Handshake& handshake, const proto::IkeDatagram& datagram) {

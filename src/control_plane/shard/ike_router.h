@@ -45,6 +45,8 @@ class IkeRouter {
 
   // Each returns false if a later revision of the mirror may give the datagram a destination.
   [[nodiscard]] bool route_datagram(ike::IkeSpi local_spi, const proto::IkeDatagram& datagram);
+  [[nodiscard]] bool route_handshake_request(Handshake& handshake,
+                                             const proto::IkeDatagram& datagram);
   [[nodiscard]] bool route_auth_request(Handshake& handshake, const proto::IkeDatagram& datagram);
   [[nodiscard]] bool forward_datagram(const TunnelReference& tunnel,
                                       const proto::IkeDatagram& datagram, Handshake* handshake);
@@ -59,6 +61,7 @@ class IkeRouter {
   // Gives the transcript the next request that the peer may have signed. Returns false after the
   // last.
   [[nodiscard]] bool select_alternative_request(Handshake& handshake);
+  void handle_intermediate_request(Handshake& handshake, const proto::IkeDatagram& datagram);
   void handle_fragment(Handshake& handshake, proto::IkeDatagram datagram);
   void handle_authentication_failure(Handshake& handshake, const proto::IkeDatagram& datagram,
                                      const std::string& message,

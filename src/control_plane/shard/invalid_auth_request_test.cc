@@ -41,7 +41,8 @@ struct InvalidAuthRequestTest : ::testing::Test, ShardCluster {
     return peer.received_datagrams.at(0).payload;
   }
   Payloads send_chain(const PayloadChain& chain) {
-    const Header header = make_header(keys, ExchangeType::ike_auth, auth_message_id, false);
+    const Header header =
+        make_header(keys, ExchangeType::ike_auth, keys.get_auth_message_id(), false);
     const Bytes response = send_message(encrypt_message(keys, header, chain, 1, peer_random));
     return parse_payloads(decrypt_message(keys, response).value()).value();
   }

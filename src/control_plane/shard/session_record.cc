@@ -130,6 +130,11 @@ void summarize_session(const TunnelContext& context, const ike::Session& session
   for (const ike::IkeSpi spi : session.get_local_ike_spis()) record.add_local_ike_spis(spi);
   for (const ike::IkeSpi spi : session.get_proposed_ike_spis()) record.add_proposed_ike_spis(spi);
   for (const auto* path : session.list_peer_certificates()) *record.add_peer_certificates() = *path;
+  if (const ike::IkeSaKeys* keys = session.find_active_keys()) {
+    record.set_ike_group(static_cast<ike::TransformCode>(keys->suite.group));
+    record.set_ike_kem(static_cast<ike::TransformCode>(keys->suite.kem));
+    record.set_is_ppk_used(keys->has_ppk);
+  }
   if (const auto path = session.get_path()) *record.mutable_peer() = to_proto(path->remote);
   const WallTime wall_time = context.services.lifetime_clock.get_time();
   record.set_write_unix_milliseconds(wall_time.time_since_epoch() / 1ms);

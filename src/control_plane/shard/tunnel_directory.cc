@@ -1,5 +1,6 @@
 #include "control_plane/shard/tunnel_directory.h"
 
+#include "control_plane/ike/ppk.h"
 #include "control_plane/ike/signature_auth.h"
 #include "control_plane/shard/gateway_credentials.h"
 #include "control_plane/store/verified_identities.h"
@@ -50,6 +51,19 @@ AuthenticationFailure describe_certificate_failure(const proto::TunnelRecord& tu
           .event_kind = failure.event_kind,
           .event_message = failure.message,
           .may_show_peer = true};
+}
+
+// For a request that does not match the pre-shared key of tunnel.
+ike::CertificateFailure describe_psk_mismatch(const proto::TunnelRecord& tunnel,
+                                              const ike::AuthRequest& request) {
+  if (ike::has_signature(request.payloads)) {
+    return {"unexpected_certificate",
+            request.initiator_id.to_typed_string() +
+                " used a certificate, but the tunnel's authentication is psk"};
+  }
+  const bool has_ppk = !tunnel.encrypted_ppk().empty();
+  const auto ppk_check = ike::check_ppk_use(has_ppk, request.payloads);
+  return ppk_check ? ike::describe_wrong_key(request.initiator_id, has_ppk) : ppk_check.error();
 }
 
 std::optional<TunnelReference> get_first_reference(const ClusterState& state,
@@ -146,17 +160,14 @@ TunnelDirectory::Match TunnelDirectory::match_psk(const ike::AuthRequest& reques
   }
   if (match == nullptr) {
     const std::string identity = request.initiator_id.to_typed_string();
-    const bool has_signature = ike::has_signature(request.payloads);
+    const ike::CertificateFailure failure = describe_psk_mismatch(*candidates.front(), request);
     return make_unexpected(AuthenticationFailure{
         .message =
             fmt::format("the pre-shared key of {} is wrong; candidate tunnels: {}, first: {}",
                         identity, candidates.size(), format_name(*candidates.front())),
         .tunnel = candidates.size() == 1 ? candidates.front() : nullptr,
-        .event_kind = has_signature ? "unexpected_certificate" : "wrong_key",
-        .event_message =
-            identity + (has_signature
-                            ? " used a certificate, but the tunnel's authentication is psk"
-                            : " did not authenticate with the tunnel's pre-shared key"),
+        .event_kind = failure.event_kind,
+        .event_message = failure.message,
         .may_show_peer = find_by_gateway_id(request) != nullptr});
   }
   return match;
@@ -169,7 +180,7 @@ TunnelDirectory::Match TunnelDirectory::match_certificate(
   AuthenticationFailure failure{fmt::format("no candidate tunnel accepts the certificate of {}",
                                             request.initiator_id.to_typed_string())};
   for (const proto::TunnelRecord* tunnel : candidates) {
-    const auto entry = verdicts.certificates.find(tunnel->tenant());
+    const auto entry = verdicts.certificates.find(tunnel->uid());
     if (!tunnel->uses_certificates() || entry == verdicts.certificates.end()) continue;
     if (const ike::CertificateVerdict& verdict = entry->second; verdict) {
       matches.push_back(tunnel);

@@ -57,6 +57,8 @@ Expected<ike::Policy> create_handshake_policy(const TunnelContext& context) {
   ike::Policy policy = create_ike_policy(context);
   policy.local_id = ike::Identity::from_domain_name(tunnel.gateway_id());
   policy.remote_id = ike::Identity::from_proto(tunnel.peer_id());
+  ASSIGN_OR_RETURN(policy.ppk, decrypt_ppk(context.services.controller.master_key, tunnel));
+  policy.ppk_id = ike::get_ppk_id(tunnel);
   if (tunnel.uses_certificates()) {
     policy.trust = context.services.gateway_credentials.share_trust_policy(tunnel.tenant());
     ASSIGN_OR_RETURN(policy.select_credential, context.services.gateway_credentials.create_selector(

@@ -71,7 +71,7 @@ Expected<TunnelSession::Step> TunnelSession::create_message_step(
                         "a request was not sent to the tunnel's gateway_address");
     }
     step.may_need_key_exchange = header.may_need_key_exchange();
-    if (header.is_response && header.exchange_type <= ike::ExchangeType::ike_auth) {
+    if (header.is_response && header.is_in_handshake()) {
       ASSIGN_OR_RETURN(step.policy, create_handshake_policy(context));
       select_initiator_identity(context, refusal_count_, *step.policy);
       step.may_need_key_exchange = true;  // A signature costs as much.

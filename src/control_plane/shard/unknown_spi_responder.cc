@@ -34,8 +34,8 @@ void UnknownSpiResponder::send_response(const proto::IkeDatagram& request, Bytes
 
 void UnknownSpiResponder::handle_datagram(const ike::Header& header,
                                           const proto::IkeDatagram& datagram) {
-  // The half-open SA of an IKE_AUTH request may be on another controller.
-  if (header.exchange_type == ike::ExchangeType::ike_auth) return;
+  // The half-open SA of such a request may be on another controller.
+  if (header.continues_handshake()) return;
   auto response = prepare_response(header, datagram, ike::NotifyType::invalid_ike_spi);
   if (!response) return;
   context_.store.probe_watch(scope_.bind_callback(

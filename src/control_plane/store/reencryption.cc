@@ -17,7 +17,8 @@ struct SecretField {
 using SecretFields = std::vector<SecretField>;
 
 SecretFields list_tunnel_secrets(proto::TunnelRecord& tunnel) {
-  return {{get_secret_context(psk_label, tunnel), tunnel.mutable_encrypted_psk()}};
+  return {{get_secret_context(psk_label, tunnel), tunnel.mutable_encrypted_psk()},
+          {get_secret_context(ppk_label, tunnel), tunnel.mutable_encrypted_ppk()}};
 }
 
 SecretFields list_user_secrets(proto::UserRecord& user) {

@@ -41,6 +41,7 @@ class ReencryptionTest : public testing::Test {
     proto::TunnelRecord tunnel;
     tunnel.set_index(1);
     tunnel.set_encrypted_psk(encrypt_context(get_secret_context(psk_label, tunnel)));
+    tunnel.set_encrypted_ppk(encrypt_context(get_secret_context(ppk_label, tunnel)));
     proto::SessionRecord session;
     session.set_encrypted_state(encrypt_context(get_secret_context(session_state_label, tunnel)));
     session.set_encrypted_sa_set(encrypt_context(get_secret_context(sa_set_label, tunnel)));
@@ -80,6 +81,8 @@ TEST_F(ReencryptionTest, LeavesEverySecretReadableWithTheNewKeyAlone) {
   const proto::TunnelRecord& tunnel = *state_.tunnels.find_record(1);
   EXPECT_EQ(as_string_view(decrypt_psk(new_key, tunnel).value()),
             get_secret_context(psk_label, tunnel));
+  EXPECT_EQ(as_string_view(decrypt_ppk(new_key, tunnel).value()),
+            get_secret_context(ppk_label, tunnel));
   EXPECT_EQ(state_.sessions.find_record(1)->handshake_revision(), 1);
 }
 
@@ -108,8 +111,8 @@ TEST(SchemaTest, HasNoSecretThatRotationOmits) {
                  std::sregex_token_iterator(text.begin(), text.end(), field_pattern, 1), {});
   }
   EXPECT_THAT(names, testing::UnorderedElementsAre("authority_key", "gateway_key", "password_hash",
-                                                   "private_key", "psk", "retired_keys", "sa_set",
-                                                   "record", "record", "state"));
+                                                   "private_key", "psk", "ppk", "retired_keys",
+                                                   "sa_set", "record", "record", "state"));
 }
 
 TEST_F(ReencryptionTest, RetiredKeysDecryptButDoNotOpenTheCluster) {

@@ -16,4 +16,16 @@ Expected<SecretBytes> decrypt_psk(const MasterKey& master_key, const proto::Tunn
   return master_key.decrypt_secret(get_secret_context(psk_label, tunnel), tunnel.encrypted_psk());
 }
 
+void encrypt_ppk(const MasterKey& master_key, RandomSource& random, ByteSpan ppk,
+                 proto::TunnelRecord& tunnel) {
+  if (ppk.empty()) return tunnel.clear_encrypted_ppk();
+  tunnel.set_encrypted_ppk(
+      master_key.encrypt_secret(get_secret_context(ppk_label, tunnel), ppk, random));
+}
+
+Expected<SecretBytes> decrypt_ppk(const MasterKey& master_key, const proto::TunnelRecord& tunnel) {
+  if (tunnel.encrypted_ppk().empty()) return SecretBytes();
+  return master_key.decrypt_secret(get_secret_context(ppk_label, tunnel), tunnel.encrypted_ppk());
+}
+
 }  // namespace ipsecgw

@@ -7,6 +7,7 @@
 namespace ipsecgw {
 
 inline constexpr std::string_view psk_label = "psk";
+inline constexpr std::string_view ppk_label = "ppk";
 inline constexpr std::string_view session_state_label = "session";
 inline constexpr std::string_view sa_set_label = "sa_set";
 inline constexpr std::string_view session_record_label = "session_record";  // Only on nodes.
@@ -19,6 +20,12 @@ void encrypt_psk(const MasterKey& master_key, RandomSource& random, ByteSpan psk
                  proto::TunnelRecord& tunnel);
 
 [[nodiscard]] Expected<SecretBytes> decrypt_psk(const MasterKey& master_key,
+                                                const proto::TunnelRecord& tunnel);
+
+// As for the PSK. An empty ppk stands for none.
+void encrypt_ppk(const MasterKey& master_key, RandomSource& random, ByteSpan ppk,
+                 proto::TunnelRecord& tunnel);
+[[nodiscard]] Expected<SecretBytes> decrypt_ppk(const MasterKey& master_key,
                                                 const proto::TunnelRecord& tunnel);
 
 }  // namespace ipsecgw

@@ -1,8 +1,11 @@
 #include "control_plane/api/fields/psk_fields.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include "control_plane/store/tunnel_secrets.h"
+#include "shared/common/text.h"
 #include "shared/common/unicode.h"
 
 namespace ipsecgw {
@@ -11,7 +14,21 @@ namespace {
 using Json = nlohmann::json;
 using Tunnel = proto::TunnelRecord;
 
-constexpr std::size_t min_psk_size = 16;
+struct SharedKeyKind {
+  const char* name;
+  const char* hex_name;
+  const char* record_path;
+  std::size_t min_size;
+  bool is_optional;  // An empty key stands for none.
+  decltype(&encrypt_psk) encrypt_key;
+  decltype(&decrypt_psk) decrypt_key;
+};
+
+constexpr SharedKeyKind psk_kind{"psk", "psk_hex",   "encrypted_psk", 16,
+                                 false, encrypt_psk, decrypt_psk};
+// RFC 8784, section 6, asks for 256 bits of entropy.
+constexpr SharedKeyKind ppk_kind{"ppk", "ppk_hex",   "encrypted_ppk", 32,
+                                 true,  encrypt_ppk, decrypt_ppk};
 constexpr std::size_t max_psk_size = 256;
 
 // The error omits text, which is a secret.
@@ -34,28 +51,33 @@ const char* find_psk_ambiguity(std::string_view text) {
 }
 
 // A file that declares the stored key must apply, even if a new key could not be like it.
-bool is_stored_psk(const std::string& psk, const FieldInput& input) {
+bool is_stored_key(const SharedKeyKind& kind, const std::string& key, const FieldInput& input) {
   if (input.current_record == nullptr) return false;
-  const Expected<SecretBytes> stored_psk =
-      decrypt_psk(input.context.master_key, static_cast<const Tunnel&>(*input.current_record));
-  return stored_psk && as_string_view(*stored_psk) == psk;
+  const Expected<SecretBytes> stored_key =
+      kind.decrypt_key(input.context.master_key, static_cast<const Tunnel&>(*input.current_record));
+  return stored_key && as_string_view(*stored_key) == key;
 }
 
-void set_psk(Tunnel& tunnel, const std::string& psk, FieldInput& input) {
-  if (input.body.has_field("psk") && input.body.has_field("psk_hex")) {
-    return input.body.reject_field("psk_hex", "cannot be given together with psk");
+void set_shared_key(const SharedKeyKind& kind, Tunnel& tunnel, const std::string& key,
+                    FieldInput& input) {
+  const bool is_text = input.body.has_field(kind.name);
+  if (is_text && input.body.has_field(kind.hex_name)) {
+    return input.body.reject_field(kind.hex_name,
+                                   fmt::format("cannot be given together with {}", kind.name));
   }
-  const char* const ambiguity = input.body.has_field("psk") ? find_psk_ambiguity(psk) : nullptr;
-  if (ambiguity != nullptr && !is_stored_psk(psk, input)) {
+  const char* const ambiguity = is_text ? find_psk_ambiguity(key) : nullptr;
+  if (ambiguity != nullptr && !is_stored_key(kind, key, input)) {
     return input.body.reject_field(
-        "psk", fmt::format("{}; correct it, or give the key's bytes as psk_hex", ambiguity));
+        kind.name,
+        fmt::format("{}; correct it, or give the key's bytes as {}", ambiguity, kind.hex_name));
   }
-  if ((psk.size() < min_psk_size && !is_stored_psk(psk, input)) || psk.size() > max_psk_size) {
+  const bool is_too_short = key.size() < kind.min_size && !(kind.is_optional && key.empty());
+  if ((is_too_short && !is_stored_key(kind, key, input)) || key.size() > max_psk_size) {
     return input.body.reject_field(
-        input.body.has_field("psk") ? "psk" : "psk_hex",
-        fmt::format("has {} bytes, expected {} to {}", psk.size(), min_psk_size, max_psk_size));
+        is_text ? kind.name : kind.hex_name,
+        fmt::format("has {} bytes, expected {} to {}", key.size(), kind.min_size, max_psk_size));
   }
-  encrypt_psk(input.context.master_key, input.context.random, as_byte_span(psk), tunnel);
+  kind.encrypt_key(input.context.master_key, input.context.random, as_byte_span(key), tunnel);
 }
 
 // 256 random bits as hexadecimal text, which every device accepts.
@@ -66,10 +88,11 @@ void generate_psk(Tunnel& tunnel, FieldInput& input) {
   encrypt_psk(input.context.master_key, input.context.random, psk, tunnel);
 }
 
-// Returns null unless the key is UTF-8 that set_psk() accepts.
-Json get_psk(const Tunnel& tunnel, const ControllerContext& context) {
-  const Expected<SecretBytes> psk = decrypt_psk(context.master_key, tunnel);
-  if (!psk || find_psk_ambiguity(as_string_view(*psk)) != nullptr) return nullptr;
+// Returns null unless the key is UTF-8 that set_shared_key() accepts.
+Json get_text_key(const SharedKeyKind& kind, const Tunnel& tunnel,
+                  const ControllerContext& context) {
+  const Expected<SecretBytes> psk = kind.decrypt_key(context.master_key, tunnel);
+  if (!psk || psk->empty() || find_psk_ambiguity(as_string_view(*psk)) != nullptr) return nullptr;
   const Json text = as_string_view(*psk);
   const auto dump_text = [&](Json::error_handler_t handler) {
     return text.dump(-1, ' ', false, handler);
@@ -79,21 +102,63 @@ Json get_psk(const Tunnel& tunnel, const ControllerContext& context) {
              : Json();
 }
 
-Json get_hex_psk(const Tunnel& tunnel, const ControllerContext& context) {
-  const Expected<SecretBytes> psk = decrypt_psk(context.master_key, tunnel);
-  return psk ? Json(fmt::format("0x{:02x}", fmt::join(*psk, ""))) : Json();
+Json get_hex_key(const SharedKeyKind& kind, const Tunnel& tunnel,
+                 const ControllerContext& context) {
+  const Expected<SecretBytes> psk = kind.decrypt_key(context.master_key, tunnel);
+  return psk && !psk->empty() ? Json(fmt::format("0x{:02x}", fmt::join(*psk, ""))) : Json();
+}
+
+void add_text_key_field(FieldTable<Tunnel>& fields, const SharedKeyKind& kind,
+                        const char* description) {
+  fields.add_setting({kind.name, FieldType::text, description, FieldFlag::secret}, kind.record_path,
+                     parse_string, std::bind_front(set_shared_key, kind),
+                     std::bind_front(get_text_key, kind));
+}
+
+void add_hex_key_field(FieldTable<Tunnel>& fields, const SharedKeyKind& kind) {
+  fields.add_setting(
+      {kind.hex_name, FieldType::text, "The same key in hexadecimal, if it is not text",
+       FieldFlag::secret | FieldFlag::alternative},
+      kind.record_path, parse_hex_psk, std::bind_front(set_shared_key, kind),
+      std::bind_front(get_hex_key, kind));
+}
+
+// The alphabet needs no escape in any device's configuration.
+Expected<std::string> parse_ppk_id(std::string_view text) {
+  constexpr std::size_t max_size = 64;
+  text = trim_whitespace(text);
+  if (equals_ignoring_case(text, "none")) return "";
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || absl::StrContains(".-_@", character);
+  };
+  if (!text.empty() && text.size() <= max_size && absl::ascii_isalnum(text.front()) &&
+      std::ranges::all_of(text, is_allowed)) {
+    return std::string(text);
+  }
+  return make_error(
+      ErrorCode::invalid_argument,
+      "expected 1 to {} letters, digits and '.-_@' that begin with a letter or digit, got {}",
+      max_size, quote_text(text));
 }
 
 }  // namespace
 
 void add_psk_fields(FieldTable<Tunnel>& fields) {
-  fields.add_setting(
-      {"psk", FieldType::text, "Pre-shared key (initially random)", FieldFlag::secret},
-      "encrypted_psk", parse_string, set_psk, get_psk);
+  add_text_key_field(fields, psk_kind, "Pre-shared key (initially random)");
   fields.set_computed_default(generate_psk);
-  fields.add_setting({"psk_hex", FieldType::text, "The same key in hexadecimal, if it is not text",
-                      FieldFlag::secret | FieldFlag::alternative},
-                     "encrypted_psk", parse_hex_psk, set_psk, get_hex_psk);
+  add_hex_key_field(fields, psk_kind);
+  add_text_key_field(fields, ppk_kind, "Post-quantum pre-shared key (RFC 8784), or empty for none");
+  add_hex_key_field(fields, ppk_kind);
+  fields.add_setting(
+      {"ppk_id", FieldType::text, "The ppk's name, or none for the gateway_id", FieldFlag::nullable,
+       "NAME"},
+      "ppk_id", parse_ppk_id,
+      [](Tunnel& tunnel, const std::string& ppk_id) { tunnel.set_ppk_id(ppk_id); },
+      [](const Tunnel& tunnel) {
+        return make_nullable(!tunnel.ppk_id().empty(), tunnel.ppk_id());
+      });
+  fields.add_status({"has_ppk", FieldType::boolean, "Whether each handshake must use a ppk"},
+                    [](const Tunnel& tunnel) { return !tunnel.encrypted_ppk().empty(); });
 }
 
 }  // namespace ipsecgw

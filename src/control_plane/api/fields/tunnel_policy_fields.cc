@@ -2,6 +2,7 @@
 
 #include "control_plane/api/fields/outbound_rate_fields.h"
 #include "control_plane/api/fields/peak_rate_field.h"
+#include "control_plane/api/fields/post_quantum_fields.h"
 #include "control_plane/ike/algorithm_policy.h"
 #include "control_plane/ike/encoding/algorithm_names.h"
 #include "control_plane/placement/shared_commitment.h"
@@ -114,6 +115,7 @@ void add_tunnel_policy_fields(FieldTable<Tunnel>& fields,
        "For PFS, or none (initially all but modp1024)"},
       ike::make_widest_esp_policy(), ike::make_esp_policy, &Tunnel::mutable_esp_algorithms,
       initial_esp_ciphers);
+  add_post_quantum_field(fields);
 }
 
 }  // namespace ipsecgw

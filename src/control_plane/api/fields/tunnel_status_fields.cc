@@ -1,5 +1,6 @@
 #include "control_plane/api/fields/tunnel_status_fields.h"
 
+#include "control_plane/api/fields/post_quantum_fields.h"
 #include "control_plane/api/fields/tunnel_coverage_fields.h"
 #include "control_plane/api/fields/tunnel_traffic_fields.h"
 #include "control_plane/membership/node_records.h"
@@ -98,6 +99,7 @@ void add_tunnel_status_fields(FieldTable<Tunnel>& fields) {
   add_field({"child_sa_count", FieldType::integer, "Number of child SAs"}, get_child_sa_count);
   add_field({"peer_endpoint", FieldType::text, "The device's last ADDRESS:PORT", nullable},
             get_peer_endpoint);
+  add_key_exchange_status_fields(fields);
   fields.add_status({"vni", FieldType::integer, "The VNI of its network"}, &Tunnel::vni);
   add_gateway_fields(fields);
   add_tunnel_traffic_fields(fields);

@@ -49,6 +49,11 @@ constexpr auto groups = std::to_array<DhGroupProperties>({
     {DhGroup::x25519, "x25519", KeyExchangeMethod::x25519},
 });
 
+constexpr auto kems = std::to_array<KemProperties>({
+    {Kem::ml_kem_768, "mlkem768", crypto::MlKemParameterSet::ml_kem_768},
+    {Kem::ml_kem_1024, "mlkem1024", crypto::MlKemParameterSet::ml_kem_1024},
+});
+
 template <typename Table, typename Algorithm>
 const typename Table::value_type* find_row(const Table& table, Algorithm algorithm) {
   const auto row = std::ranges::find(table, algorithm, &Table::value_type::algorithm);
@@ -78,13 +83,18 @@ std::string format_optional_part(Algorithm algorithm) {
   return algorithm == Algorithm::none ? "" : "-" + to_string(algorithm);
 }
 
+bool has_implemented_key_exchanges(const auto& suite) {
+  return (suite.group == DhGroup::none || find_row(groups, suite.group) != nullptr) &&
+         (suite.kem == Kem::none || find_row(kems, suite.kem) != nullptr);
+}
+
 }  // namespace
 
 bool is_implemented(const IkeSuite& suite) {
   return find_row(ciphers, suite.cipher) != nullptr && find_row(prfs, suite.prf) != nullptr &&
          (suite.integrity == Integrity::none ||
           find_row(integrity_algorithms, suite.integrity) != nullptr) &&
-         (suite.group == DhGroup::none || find_row(groups, suite.group) != nullptr);
+         has_implemented_key_exchanges(suite);
 }
 
 bool is_implemented(const EspSuite& suite) {
@@ -92,7 +102,7 @@ bool is_implemented(const EspSuite& suite) {
          (get_properties(suite.cipher).is_aead
               ? suite.integrity == Integrity::none
               : find_row(integrity_algorithms, suite.integrity) != nullptr) &&
-         (suite.group == DhGroup::none || find_row(groups, suite.group) != nullptr);
+         has_implemented_key_exchanges(suite);
 }
 
 const CipherProperties& get_properties(Cipher algorithm) { return get_row(ciphers, algorithm); }
@@ -101,6 +111,7 @@ const IntegrityProperties& get_properties(Integrity algorithm) {
   return get_row(integrity_algorithms, algorithm);
 }
 const DhGroupProperties& get_properties(DhGroup algorithm) { return get_row(groups, algorithm); }
+const KemProperties& get_properties(Kem algorithm) { return get_row(kems, algorithm); }
 
 std::string to_string(Cipher algorithm) { return get_name(ciphers, algorithm, "encr"); }
 std::string to_string(Prf algorithm) { return get_name(prfs, algorithm, "prf"); }
@@ -108,16 +119,17 @@ std::string to_string(Integrity algorithm) {
   return get_name(integrity_algorithms, algorithm, "integ");
 }
 std::string to_string(DhGroup algorithm) { return get_name(groups, algorithm, "group"); }
+std::string to_string(Kem algorithm) { return get_name(kems, algorithm, "method"); }
 std::string to_string(Esn algorithm) { return algorithm == Esn::disabled ? "noesn" : "esn"; }
 
 std::string IkeSuite::to_string() const {
-  return fmt::format("{}{}-{}-{}", ike::to_string(cipher), format_optional_part(integrity),
-                     ike::to_string(prf), ike::to_string(group));
+  return fmt::format("{}{}-{}-{}{}", ike::to_string(cipher), format_optional_part(integrity),
+                     ike::to_string(prf), ike::to_string(group), format_optional_part(kem));
 }
 
 std::string EspSuite::to_string() const {
-  return fmt::format("{}{}{}-{}", ike::to_string(cipher), format_optional_part(integrity),
-                     format_optional_part(group), ike::to_string(esn));
+  return fmt::format("{}{}{}{}-{}", ike::to_string(cipher), format_optional_part(integrity),
+                     format_optional_part(group), format_optional_part(kem), ike::to_string(esn));
 }
 
 proto::EspCipher EspSuite::get_esp_cipher() const {

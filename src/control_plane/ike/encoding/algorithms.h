@@ -8,6 +8,7 @@
 #include "proto/types.pb.h"
 #include "shared/crypto/hash.h"
 #include "shared/crypto/key_exchange.h"
+#include "shared/crypto/ml_kem.h"
 
 namespace ipsecgw::ike {
 
@@ -48,6 +49,8 @@ enum class DhGroup : TransformCode {
   p_521 = 21,
   x25519 = 31,
 };
+// The method of an additional key exchange (RFC 9370), which follows that of a DhGroup.
+enum class Kem : TransformCode { none = 0, ml_kem_768 = 36, ml_kem_1024 = 37 };
 enum class Esn : TransformCode { disabled = 0, enabled = 1 };
 
 struct IkeSuite {
@@ -55,6 +58,7 @@ struct IkeSuite {
   Prf prf = Prf::hmac_sha256;
   Integrity integrity = Integrity::none;  // none if and only if cipher is an AEAD.
   DhGroup group = DhGroup::x25519;
+  Kem kem = Kem::none;
 
   [[nodiscard]] std::string to_string() const;
 };
@@ -64,6 +68,7 @@ struct EspSuite {
   Esn esn = Esn::disabled;
   DhGroup group = DhGroup::none;
   Integrity integrity = Integrity::none;  // none if and only if cipher is an AEAD.
+  Kem kem = Kem::none;                    // none if group is none.
 
   [[nodiscard]] proto::EspCipher get_esp_cipher() const;
   [[nodiscard]] std::string to_string() const;
@@ -99,6 +104,12 @@ struct DhGroupProperties {
   crypto::KeyExchangeMethod method;
 };
 
+struct KemProperties {
+  Kem algorithm;
+  std::string_view name;
+  crypto::MlKemParameterSet parameter_set;
+};
+
 // Whether each algorithm of suite is an enumerator.
 [[nodiscard]] bool is_implemented(const IkeSuite& suite);
 [[nodiscard]] bool is_implemented(const EspSuite& suite);
@@ -108,12 +119,14 @@ struct DhGroupProperties {
 [[nodiscard]] const PrfProperties& get_properties(Prf algorithm);
 [[nodiscard]] const IntegrityProperties& get_properties(Integrity algorithm);
 [[nodiscard]] const DhGroupProperties& get_properties(DhGroup algorithm);
+[[nodiscard]] const KemProperties& get_properties(Kem algorithm);
 
 // Each returns the keyword of strongSwan's proposal syntax, or the number of an unknown algorithm.
 [[nodiscard]] std::string to_string(Cipher algorithm);
 [[nodiscard]] std::string to_string(Prf algorithm);
 [[nodiscard]] std::string to_string(Integrity algorithm);
 [[nodiscard]] std::string to_string(DhGroup algorithm);
+[[nodiscard]] std::string to_string(Kem algorithm);
 [[nodiscard]] std::string to_string(Esn algorithm);
 
 }  // namespace ipsecgw::ike

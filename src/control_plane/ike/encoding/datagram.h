@@ -29,6 +29,8 @@ enum class ExchangeType : std::uint8_t {
   ike_auth = 35,
   create_child_sa = 36,
   informational = 37,
+  ike_intermediate = 43,  // RFC 9242.
+  ike_followup_ke = 44,   // RFC 9370.
 };
 
 // RFC 7296, section 3.1.
@@ -49,10 +51,17 @@ struct Header {
   [[nodiscard]] bool is_sa_init_request() const {
     return exchange_type == ExchangeType::ike_sa_init && !is_response;
   }
-  // Whether handling the message can involve a Diffie-Hellman computation.
+  // Whether the exchange follows IKE_SA_INIT, on an IKE SA that is not authenticated yet.
+  [[nodiscard]] bool continues_handshake() const {
+    return exchange_type == ExchangeType::ike_intermediate ||
+           exchange_type == ExchangeType::ike_auth;
+  }
+  [[nodiscard]] bool is_in_handshake() const {
+    return exchange_type == ExchangeType::ike_sa_init || continues_handshake();
+  }
+  // Whether handling the message can involve a Diffie-Hellman or ML-KEM computation.
   [[nodiscard]] bool may_need_key_exchange() const {
-    return exchange_type == ExchangeType::ike_sa_init ||
-           exchange_type == ExchangeType::create_child_sa;
+    return exchange_type != ExchangeType::ike_auth && exchange_type != ExchangeType::informational;
   }
 };
 

@@ -60,6 +60,18 @@ std::string to_string(NotifyType type) {
       return "IKEV2_FRAGMENTATION_SUPPORTED";
     case NotifyType::signature_hash_algorithms:
       return "SIGNATURE_HASH_ALGORITHMS";
+    case NotifyType::state_not_found:
+      return "STATE_NOT_FOUND";
+    case NotifyType::use_ppk:
+      return "USE_PPK";
+    case NotifyType::ppk_identity:
+      return "PPK_IDENTITY";
+    case NotifyType::no_ppk_auth:
+      return "NO_PPK_AUTH";
+    case NotifyType::intermediate_exchange_supported:
+      return "INTERMEDIATE_EXCHANGE_SUPPORTED";
+    case NotifyType::additional_key_exchange:
+      return "ADDITIONAL_KEY_EXCHANGE";
   }
   return fmt::format("notification {}", static_cast<unsigned>(type));
 }

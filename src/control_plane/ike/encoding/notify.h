@@ -27,6 +27,7 @@ enum class NotifyType : std::uint16_t {
   unexpected_nat_detected = 41,
   temporary_failure = 43,
   child_sa_not_found = 44,
+  state_not_found = 47,
   initial_contact = 16384,
   nat_detection_source_ip = 16388,
   nat_detection_destination_ip = 16389,
@@ -41,6 +42,11 @@ enum class NotifyType : std::uint16_t {
   childless_ikev2_supported = 16418,
   fragmentation_supported = 16430,
   signature_hash_algorithms = 16431,
+  use_ppk = 16435,
+  ppk_identity = 16436,
+  no_ppk_auth = 16437,
+  intermediate_exchange_supported = 16438,
+  additional_key_exchange = 16441,
 };
 
 [[nodiscard]] std::string to_string(NotifyType type);
@@ -57,6 +63,7 @@ struct Notify {
 struct Failure {
   Notify notify;
   std::string reason;
+  std::string_view cause;  // See Event::cause.
 
   // Whether it ends the IKE SA (RFC 7296, section 2.21.3, and RFC 6989, section 2.5).
   [[nodiscard]] bool is_fatal() const { return notify.type == NotifyType::invalid_syntax; }

@@ -14,6 +14,7 @@ constexpr std::size_t transform_header_size = 8;
 constexpr std::uint8_t more_proposals = 2;
 constexpr std::uint8_t more_transforms = 3;
 constexpr std::uint16_t key_length_attribute = 0x8000 | 14;  // In type/value format.
+constexpr int first_additional_key_exchange_type = 6;
 
 // Calls visit(transform_type, list) for each list of transforms.
 template <typename ProposalType, typename Visitor>
@@ -23,6 +24,14 @@ void visit_transform_lists(ProposalType& proposal, const Visitor& visit) {
   visit(2, proposal.prfs);
   visit(4, proposal.groups);
   visit(5, proposal.esn_modes);
+  int transform_type = first_additional_key_exchange_type;
+  for (auto& list : proposal.additional_key_exchanges) visit(transform_type++, list);
+}
+
+std::string format_transform(int transform_type, auto algorithm) {
+  if (transform_type < first_additional_key_exchange_type) return to_string(algorithm);
+  return fmt::format("ke{}_{}", transform_type - first_additional_key_exchange_type + 1,
+                     to_string(algorithm));
 }
 
 // An unknown attribute makes only its transform unacceptable (section 3.3.6), so it is read as a
@@ -134,9 +143,9 @@ std::string format_proposals(std::span<const Proposal> proposals) {
   std::string text;
   std::string_view separator;
   for (const Proposal& proposal : proposals) {
-    visit_transform_lists(proposal, [&](int, const auto& list) {
+    visit_transform_lists(proposal, [&](int transform_type, const auto& list) {
       for (const auto algorithm : list) {
-        text.append(separator).append(to_string(algorithm));
+        text.append(separator).append(format_transform(transform_type, algorithm));
         separator = "/";
       }
       if (!list.empty()) separator = "-";

@@ -1,6 +1,7 @@
 // The SA payload (RFC 7296, section 3.3).
 #pragma once
 
+#include <array>
 #include <span>
 #include <vector>
 
@@ -19,7 +20,8 @@ struct Proposal {
   std::vector<Prf> prfs;
   std::vector<DhGroup> groups;
   std::vector<Esn> esn_modes;
-  std::vector<std::uint8_t> unknown_transform_types;  // Distinct. They are never encoded.
+  std::vector<std::uint8_t> unknown_transform_types;         // Distinct. They are never encoded.
+  std::array<std::vector<Kem>, 7> additional_key_exchanges;  // The transform types ADDKE1 to 7.
 
   bool operator==(const Proposal&) const = default;
 };

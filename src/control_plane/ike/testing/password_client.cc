@@ -130,7 +130,7 @@ Bytes PasswordClient::make_eap_response(ByteSpan request) const {
 }
 
 Bytes PasswordClient::encrypt_request(const Payloads& payloads, ExchangeType exchange_type) {
-  const auto message_id = static_cast<MessageId>(auth_message_id + responses.size());
+  const auto message_id = static_cast<MessageId>(keys_.get_auth_message_id() + responses.size());
   const Header header = make_header(keys_, exchange_type, message_id, /*is_response=*/false);
   return encrypt_message(keys_, header, encode_payloads(payloads, header.exchange_type), message_id,
                          random_);

@@ -59,21 +59,36 @@ Effects SessionHost::receive_datagram(const Datagram& datagram) {
     answer_sa_init(datagram);
     return {};
   }
-  if (header && header->exchange_type == ExchangeType::ike_auth) {
+  if (header && header->continues_handshake()) {
     const auto sa =
         std::ranges::find(half_open_sas, header->get_receiver_spi(), &HalfOpenSa::get_local_spi);
-    if (sa != half_open_sas.end()) return answer_auth(*sa, datagram);
+    if (sa != half_open_sas.end()) return continue_handshake(*sa, datagram);
   }
   return run_step(&Session::handle_datagram, datagram);
 }
 
-Effects SessionHost::answer_auth(HalfOpenSa& sa, const Datagram& datagram) {
-  if (!find_fragment_position(datagram.payload)) {
-    return run_step(&Session::accept_handshake, sa, datagram);
+Effects SessionHost::continue_handshake(HalfOpenSa& sa, const Datagram& datagram) {
+  const bool is_intermediate =
+      parse_header(datagram.payload)->exchange_type == ExchangeType::ike_intermediate;
+  Datagram request = datagram;
+  if (find_fragment_position(datagram.payload) && (!is_intermediate || sa.awaits_intermediate())) {
+    const auto whole = reassembler_.add_fragment(sa, datagram.payload, current_time, random);
+    if (!whole || !*whole) return {};
+    request.payload = **whole;
   }
-  const auto request =
-      reassembler_.add_fragment(sa, datagram.payload, current_time, random).value_or(std::nullopt);
-  return request ? answer_auth(sa, {datagram.path, *request}) : Effects();
+  if (!is_intermediate) return run_step(&Session::accept_handshake, sa, request);
+  answer_intermediate(sa, request);
+  return {};
+}
+
+void SessionHost::answer_intermediate(HalfOpenSa& sa, const Datagram& datagram) {
+  if (sa.awaits_intermediate()) {
+    std::ignore = sa.answer_intermediate(datagram.payload, random);
+    sa = HalfOpenSa::restore_state(sa.serialize_state()).value();
+  }
+  if (!sa.is_retransmitted_intermediate(datagram.payload)) return;
+  for (const Bytes& payload : sa.get_intermediate_response())
+    output_queue.push_back({datagram.path, payload});
 }
 
 bool SessionHost::run_due_timeout() {
@@ -195,6 +210,17 @@ SessionPair::SessionPair(std::uint64_t seed)
 
 SessionHost& SessionPair::get_other_host(const SessionHost& host) {
   return &host == &peer ? gateway : peer;
+}
+
+void SessionPair::enable_kem(Kem kem) {
+  for (SessionHost* host : {&peer, &gateway})
+    host->policy.ike.kems = host->policy.esp.kems = {kem, Kem::none};
+}
+
+void SessionPair::set_ppk(SessionHost& host, std::string_view ppk) {
+  host.policy.ppk = copy_to_secret(as_byte_span(ppk));
+  host.policy.ppk_id = "ppk";
+  host.policy.ike.announces_ppk = true;
 }
 
 void SessionPair::start_handshake(SessionHost& initiator) {

@@ -70,7 +70,8 @@ class SessionHost {
   void edit_stored_state(const std::function<void(proto::ike::Session&)>& edit);
   Effects apply_effects(Effects effects);
   void answer_sa_init(const Datagram& datagram);
-  Effects answer_auth(HalfOpenSa& sa, const Datagram& datagram);
+  void answer_intermediate(HalfOpenSa& sa, const Datagram& datagram);
+  Effects continue_handshake(HalfOpenSa& sa, const Datagram& datagram);
 
   HandshakeReassembler reassembler_;
   SecretBytes stored_state_ = Session().serialize_state();
@@ -83,6 +84,10 @@ class SessionPair {
   explicit SessionPair(std::uint64_t seed = 1);
 
   [[nodiscard]] SessionHost& get_other_host(const SessionHost& host);
+  // Makes both hosts prefer kem, for IKE SAs and for children with PFS.
+  void enable_kem(Kem kem);
+  // Gives host a PPK, which it then requires.
+  static void set_ppk(SessionHost& host, std::string_view ppk);
   void start_handshake(SessionHost& initiator);
   // Runs the peer's handshake to its end.
   void connect_peer();

@@ -294,7 +294,11 @@ Expected<void, ike::SignInFailure> RemoteSignIn::request_session() {
   services_.throttle.record_success(admission_request_.open_session().user_uid(), source_address_);
   const auto suite_check =
       exchange_.get_half_open_sa().check_policy(ike::make_ike_policy(endpoint_->tunnel_template()));
-  if (!suite_check) return make_failure("negotiation_failed", suite_check.error().to_string());
+  if (!suite_check) {
+    const std::string_view cause = suite_check.error().cause;
+    return make_failure(cause.empty() ? "negotiation_failed" : cause,
+                        suite_check.error().to_string());
+  }
   const auto addresses =
       ike::parse_requested_addresses(exchange_.get_first_request().payloads.configuration_body);
   if (!addresses || addresses->empty()) {
@@ -362,8 +366,9 @@ void RemoteSignIn::replicate_and_respond() {
   std::vector<std::string>& requests = handshake_.sign_in_requests;
   std::size_t total_size = latest_request_.payload().size();
   for (const std::string& request : requests) total_size += request.size();
-  // The message IDs of IKE_AUTH start at 1.
-  if (!exchange_.is_running_eap() || exchange_.get_message_id() != requests.size() + 1 ||
+  const ike::MessageId first_message_id = handshake_.half_open_sa.get_keys().get_auth_message_id();
+  if (!exchange_.is_running_eap() ||
+      exchange_.get_message_id() != first_message_id + requests.size() ||
       total_size > ReplicatedHandshake::max_sign_in_size) {
     return send_response();
   }
