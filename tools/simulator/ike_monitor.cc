@@ -23,7 +23,13 @@ IkeMonitor::IkeMonitor(Cluster& cluster) : trace_(cluster.trace) {
 }
 
 void IkeMonitor::check_message(ByteSpan message) {
-  const ike::IkeSpi spi = ike::parse_header(message).value().responder_spi;
+  const ike::Header header = ike::parse_header(message).value();
+  const ike::IkeSpi spi = header.responder_spi;
+  if (header.exchange_type == ike::ExchangeType::ike_intermediate) {
+    trace_.count_event("ML-KEM handshake datagrams");
+  } else if (header.exchange_type == ike::ExchangeType::ike_followup_ke) {
+    trace_.count_event("ML-KEM rekey datagrams");
+  }
   const bool is_fragment = message[next_payload_offset] == fragment_payload_type;
   if (!is_fragment && message[next_payload_offset] != encrypted_payload_type) return;
   const auto iv =
