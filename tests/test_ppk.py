@@ -61,6 +61,10 @@ def test_ppk_is_exported_only_as_a_secret_and_is_in_no_file(office: Office,
     config = office.get_device_config()
     assert "use strongswan" in cluster.run_expecting_error(
         f"tunnel device-config {office.tunnel}", device="libreswan")
+    assert "has no setting for it" in cluster.run_expecting_error(
+        f"tunnel device-config {office.tunnel}", device="cisco")
+    sheet = cluster.run_text(f"tunnel device-config {office.tunnel}", device="generic")
+    assert PPK.encode().hex() in sheet and "mlkem768" in sheet
 
     declaration = write_file(tmp_path / "export.yaml", cluster.run_text("export --secrets"))
     assert PPK in declaration.read_text()

@@ -148,6 +148,7 @@ Expected<void> get_device_config(ApiCall& call) {
                       network.frontend_group());
   }
   ASSIGN_OR_RETURN(const SecretBytes psk, decrypt_psk(context.master_key, *tunnel));
+  ASSIGN_OR_RETURN(const SecretBytes ppk, decrypt_ppk(context.master_key, *tunnel));
   const proto::TenantRecord& tenant = *context.state.tenants.find_record(tunnel->tenant());
   const ike::TunnelSelectors selectors =
       ike::make_tunnel_selectors(*tunnel, ike::list_selector_prefixes(network),
@@ -161,12 +162,12 @@ Expected<void> get_device_config(ApiCall& call) {
          {"content", content}});
   }
   if (device != "strongswan") {
-    ASSIGN_OR_RETURN(const DeviceFile file,
-                     render_device_template(device, {tenant, *tunnel, selectors, *group, psk}));
+    ASSIGN_OR_RETURN(
+        const DeviceFile file,
+        render_device_template(device, {tenant, *tunnel, selectors, *group, psk, ppk}));
     return call.send_json(
         {{"device", device}, {"file_name", file.file_name}, {"content", file.content}});
   }
-  ASSIGN_OR_RETURN(const SecretBytes ppk, decrypt_ppk(context.master_key, *tunnel));
   ASSIGN_OR_RETURN(const std::string content,
                    render_swanctl_config(tenant, *tunnel, selectors, *group, psk, ppk));
   return call.send_json(

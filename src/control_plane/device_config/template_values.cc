@@ -97,6 +97,7 @@ class TemplateValueBuilder {
         add_suite("ike", ike::make_ike_policy(record_), record_.ike_lifetime_seconds()));
     RETURN_IF_ERROR(
         add_suite("esp", ike::make_esp_policy(record_), record_.child_lifetime_seconds()));
+    RETURN_IF_ERROR(add_post_quantum_values());
     RETURN_IF_ERROR(add_selectors());
     return std::move(values_);
   }
@@ -223,6 +224,18 @@ class TemplateValueBuilder {
     }
     return make_refusal(fmt::format("{}_{}", suite, kind),
                         fmt::format("this device needs one of {}", fmt::join(names, ", ")));
+  }
+
+  Expected<void> add_post_quantum_values() {
+    const bool has_ppk = !tunnel_.ppk.empty();
+    if (!accepts_any_tunnel_ && (record_.requires_ml_kem() || has_ppk)) {
+      return make_refusal(has_ppk ? "ppk" : "post_quantum",
+                          "this device's file has no setting for it");
+    }
+    values_["requires_ml_kem"] = record_.requires_ml_kem();
+    values_["ppk_id"] = ike::get_ppk_id(record_);
+    values_["ppk_hex"] = fmt::format("{:02x}", fmt::join(tunnel_.ppk, ""));
+    return {};
   }
 
   Expected<void> add_selectors() {

@@ -16,6 +16,7 @@ struct DeviceTunnel {
   const ike::TunnelSelectors& selectors;
   const proto::FrontendGroupRecord& group;
   ByteSpan psk;
+  ByteSpan ppk;  // Empty for none.
 };
 
 // Returns the values that a template may name. capabilities is the content of a device's JSON file.
