@@ -26,7 +26,7 @@ dpkg-deb --extract packages/linux-image-*.deb kernel
 kernel_version=${kernel_package#linux-image-}
 depmod --basedir kernel "$kernel_version"
 modprobe --dirname "$PWD/kernel" --set-version "$kernel_version" --config /dev/null \
-  --show-depends --all virtio_pci virtio_net virtio-rng sha512_generic ctr drbg \
+  --show-depends --all virtio_pci virtio_net virtio-rng tun vfio-pci sha512_generic ctr drbg \
   ghash-generic gcm seqiv echainiv authenc authencesn xfrm_user af_key esp4 |
   awk '$1 == "insmod" && !seen[$2]++ { print $2 }' | while read -r module; do
   install -D "$module" "root/modules/${module##*/}"

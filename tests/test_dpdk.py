@@ -76,14 +76,9 @@ def move_links_to_ports(deployment: RoutedDeployment, number: int) -> Resource:
 
 def test_example_deployment_runs_arp_bgp_and_control_rpc_through_its_ports(
         tmp_path: Path, resources: contextlib.ExitStack) -> None:
-    deployment = RoutedDeployment(tmp_path, resources, machine_count=5)
-    deployment.inventory_fields |= {"mtu": 1600, "workers": 1}
+    deployment = RoutedDeployment(tmp_path, resources, machine_count=5, mtu=1600, workers=1)
     machines = [make_machine(1, "store", "controller", "node"), make_machine(2, "node"),
                 make_machine(3, "node"), make_machine(4, "frontend"), make_machine(5, "frontend")]
-    deployment.internal_router.run_commands(
-        *(f"ip link set internal{number} mtu 1600" for number in range(1, 6)))
-    for number in range(1, 6):
-        deployment.machines[number].run_commands(f"ip link set internal{number} mtu 1600")
     for number in (2, 3, 4):  # The others stay on the direct path.
         machine = machines[number - 1]
         machine["data_path"] = "dpdk"

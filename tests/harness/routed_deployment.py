@@ -48,10 +48,11 @@ class RoutedDeployment(Deployment):
     api_endpoint = "10.0.1.2:7402"
     load_options = ["--address", GENERATOR_ADDRESS]
 
-    def __init__(self, directory: Path, stack: contextlib.ExitStack, machine_count: int) -> None:
+    def __init__(self, directory: Path, stack: contextlib.ExitStack, machine_count: int,
+                 **inventory_fields: object) -> None:
         super().__init__(directory, stack)
         self.inventory_fields = yaml.safe_load(
-            (PACKAGING_DIRECTORY / "examples/inventory.yaml").read_text())
+            (PACKAGING_DIRECTORY / "examples/inventory.yaml").read_text()) | inventory_fields
         self.inventory_fields["frontend"]["capacity"] = FRONTEND_CAPACITY
         self.internal_router = self._create_namespace()
         self.internal_router.run_commands("sysctl -w net.ipv4.ip_forward=1")

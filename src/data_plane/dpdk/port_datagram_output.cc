@@ -8,7 +8,10 @@ FrameTemplate PortDatagramOutput::make_template(const Endpoint& destination) {
   const Endpoint& source = socket_.get_local_endpoint();
   if (source.address.get_family() != destination.address.get_family()) return {};
   CachedRoute& route = next_hops_.find_route(source.address, destination.address);
-  if (route.next_hop == nullptr || !route.next_hop->link) return {};
+  // With IPv6, the kernel only prefers the interface that a query names.
+  if (route.next_hop == nullptr || !route.next_hop->link ||
+      !queue_.has_interface(route.next_hop->key.first))
+    return {};
   return {{.source = source, .destination = destination, .path_mtu = mtu_}, route.to_frame_route()};
 }
 

@@ -79,11 +79,11 @@ bool PortQueue::allocate_frame(Frame& frame) {
 void PortQueue::queue_frames(std::span<const Frame> frames) {
   PortState* state = &ports_.front();
   for (const Frame& frame : frames) {
-    const auto has_interface = [&frame](const PortState& candidate) {
+    const auto is_frames_port = [&frame](const PortState& candidate) {
       return candidate.port.tap.get_interface().index == static_cast<int>(frame.interface_index);
     };
-    if (!has_interface(*state)) {
-      const auto entry = std::ranges::find_if(ports_, has_interface);
+    if (!is_frames_port(*state)) {
+      const auto entry = std::ranges::find_if(ports_, is_frames_port);
       if (entry == ports_.end()) [[unlikely]] {
         drop_frames({&frame, 1}, DropReason::no_next_hop);  // The route leaves through no port.
         continue;

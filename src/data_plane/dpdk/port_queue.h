@@ -57,6 +57,11 @@ class PortQueue {
   [[nodiscard]] const NetworkInterface& get_interface(std::size_t port) const {
     return ports_[port].port.tap.get_interface();
   }
+  [[nodiscard]] bool has_interface(int index) const {
+    return std::ranges::any_of(ports_, [index](const PortState& state) {
+      return state.port.tap.get_interface().index == index;
+    });
+  }
   [[nodiscard]] const PortCounters& get_counters(std::size_t port) const {
     return ports_[port].counters;
   }
