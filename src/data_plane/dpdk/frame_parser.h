@@ -29,10 +29,18 @@ struct PlainPacket {
     return is_ipv4 ? std::memcmp(get_destination_bytes(), expected, IpAddress::ipv4_size) == 0
                    : std::memcmp(get_destination_bytes(), expected, IpAddress::ipv6_size) == 0;
   }
+  void read_source(Endpoint& source) const {
+    if (is_ipv4) {
+      source.address = IpAddress::read_ipv4(get_source_bytes());
+    } else {
+      source.address = IpAddress::read_ipv6(get_source_bytes());
+    }
+    source.port = source_port;
+  }
   [[nodiscard]] Endpoint get_source() const {
-    return {is_ipv4 ? IpAddress::read_ipv4(get_source_bytes())
-                    : IpAddress::read_ipv6(get_source_bytes()),
-            source_port};
+    Endpoint source;
+    read_source(source);
+    return source;
   }
   [[nodiscard]] MutableByteSpan get_payload() const {
     return {ip + payload_offset, std::size_t{ip_size} - payload_offset};

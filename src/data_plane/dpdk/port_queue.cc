@@ -7,7 +7,7 @@ namespace ipsecgw {
 PortQueue::PortQueue(DeviceDriver& driver, const std::deque<DevicePort>& ports, std::uint16_t index,
                      DropCounters& drops)
     : driver_(driver), index_(index), drops_(drops) {
-  for (const DevicePort& port : ports) ports_.emplace_back(*this, port);
+  for (const DevicePort& port : ports) ports_.push_back(std::make_unique<PortState>(*this, port));
 }
 
 PortQueue::PortState::PortState(PortQueue& owner, const DevicePort& device_port)
@@ -19,8 +19,8 @@ PortQueue::PortState::PortState(PortQueue& owner, const DevicePort& device_port)
 void PortQueue::attach_thread(PacketThread& thread) {
   thread.post_task([this] { driver_.register_thread(); });
   if (index_ != 0) return;
-  for (PortState& state : ports_)
-    thread.add_input(state, [](auto /*datagrams*/, TimePoint /*time*/) {});
+  for (const auto& state : ports_)
+    thread.add_input(*state, [](auto /*datagrams*/, TimePoint /*time*/) {});
 }
 
 ReceivedBatch PortQueue::PortState::receive_batch() {
@@ -44,7 +44,7 @@ ReceivedBatch PortQueue::PortState::receive_batch() {
 }
 
 std::span<Frame> PortQueue::receive_frames(std::size_t port, std::span<Frame> frames) {
-  PortState& state = ports_[port];
+  PortState& state = *ports_[port];
   if (index_ == 0) {
     const std::uint64_t count = state.port.missed_frame_count.load(std::memory_order_relaxed);
     drops_.count_drop(DropReason::receive_buffer_full,
@@ -57,7 +57,7 @@ std::span<Frame> PortQueue::receive_frames(std::size_t port, std::span<Frame> fr
 
 void PortQueue::pass_to_kernel(std::size_t port, const Frame& frame, bool is_for_gateway_address,
                                TimePoint current_time) {
-  PortState& state = ports_[port];
+  PortState& state = *ports_[port];
   const ByteSpan bytes(frame.data, frame.size);
   KernelTraffic traffic = KernelTraffic::other;
   if (is_for_gateway_address) traffic = KernelTraffic::gateway_address;
@@ -77,24 +77,39 @@ bool PortQueue::allocate_frame(Frame& frame) {
 }
 
 void PortQueue::queue_frames(std::span<const Frame> frames) {
-  PortState* state = &ports_.front();
-  for (const Frame& frame : frames) {
-    const auto is_frames_port = [&frame](const PortState& candidate) {
-      return candidate.port.tap.get_interface().index == static_cast<int>(frame.interface_index);
-    };
-    if (!is_frames_port(*state)) {
-      const auto entry = std::ranges::find_if(ports_, is_frames_port);
-      if (entry == ports_.end()) [[unlikely]] {
-        drop_frames({&frame, 1}, DropReason::no_next_hop);  // The route leaves through no port.
-        continue;
-      }
-      state = &*entry;
+  while (!frames.empty()) {
+    const std::uint32_t interface_index = frames.front().interface_index;
+    PortState* state = find_port(static_cast<int>(interface_index));
+    if (state == nullptr) [[unlikely]] {
+      drop_frames(frames.first(1), DropReason::no_next_hop);  // The route leaves through no port.
+      frames = frames.subspan(1);
+      continue;
     }
-    append_frame(*state, frame);
+    const std::size_t max_size = state->port.tap.get_interface().mtu + max_link_headers_size;
+    const std::span candidates =
+        frames.first(std::min(frames.size(), max_backlog_count - state->backlog.size()));
+    const auto end = std::ranges::find_if(candidates, [=](const Frame& frame) {
+      return frame.interface_index != interface_index || frame.buffer == nullptr ||
+             frame.size > max_size;
+    });
+    if (end == candidates.begin()) {
+      append_frame(*state, frames.front());
+      frames = frames.subspan(1);
+    } else {
+      state->backlog.insert(state->backlog.end(), candidates.begin(), end);
+      frames = frames.subspan(end - candidates.begin());
+    }
   }
 }
 
-[[gnu::always_inline]] inline void PortQueue::append_frame(PortState& state, const Frame& frame) {
+PortQueue::PortState* PortQueue::find_port(int interface_index) const {
+  for (const std::unique_ptr<PortState>& state : ports_) {
+    if (state->port.tap.get_interface().index == interface_index) return state.get();
+  }
+  return nullptr;
+}
+
+void PortQueue::append_frame(PortState& state, const Frame& frame) {
   if (frame.size > state.port.tap.get_interface().mtu + max_link_headers_size) [[unlikely]] {
     drop_frames({&frame, 1}, DropReason::above_link_mtu);
   } else if (state.backlog.size() >= max_backlog_count) [[unlikely]] {
@@ -110,7 +125,7 @@ void PortQueue::queue_frames(std::span<const Frame> frames) {
 bool PortQueue::flush_frames() {
   bool is_complete = true;
   for (std::size_t port = 0; port < ports_.size(); ++port) {
-    PortState& state = ports_[port];
+    PortState& state = *ports_[port];
     std::vector<Frame>& backlog = state.backlog;
     if (backlog.empty()) continue;
     const std::size_t count = driver_.transmit_frames(port, index_, backlog);
@@ -131,7 +146,7 @@ bool PortQueue::flush_frames() {
 }
 
 void PortQueue::discard_queued_frames(DropReason reason) {
-  for (PortState& state : ports_) drop_frames(std::exchange(state.backlog, {}), reason);
+  for (const auto& state : ports_) drop_frames(std::exchange(state->backlog, {}), reason);
 }
 
 void PortQueue::drop_frames(std::span<const Frame> frames, DropReason reason) {

@@ -55,15 +55,11 @@ class PortQueue {
   [[nodiscard]] std::uint16_t get_index() const { return index_; }
   [[nodiscard]] std::size_t get_port_count() const { return ports_.size(); }
   [[nodiscard]] const NetworkInterface& get_interface(std::size_t port) const {
-    return ports_[port].port.tap.get_interface();
+    return ports_[port]->port.tap.get_interface();
   }
-  [[nodiscard]] bool has_interface(int index) const {
-    return std::ranges::any_of(ports_, [index](const PortState& state) {
-      return state.port.tap.get_interface().index == index;
-    });
-  }
+  [[nodiscard]] bool has_interface(int index) const { return find_port(index) != nullptr; }
   [[nodiscard]] const PortCounters& get_counters(std::size_t port) const {
-    return ports_[port].counters;
+    return ports_[port]->counters;
   }
 
   // Returns the leading elements of frames that it has set. The caller owns their buffers.
@@ -98,13 +94,14 @@ class PortQueue {
     PortCounters counters;
   };
 
+  [[nodiscard]] PortState* find_port(int interface_index) const;
   void append_frame(PortState& state, const Frame& frame);
   void drop_frames(std::span<const Frame> frames, DropReason reason);
 
   DeviceDriver& driver_;
   const std::uint16_t index_;
   DropCounters& drops_;
-  std::deque<PortState> ports_;
+  std::vector<std::unique_ptr<PortState>> ports_;
 };
 
 }  // namespace ipsecgw

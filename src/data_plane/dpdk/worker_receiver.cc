@@ -5,7 +5,6 @@
 namespace ipsecgw {
 namespace {
 
-constexpr std::size_t receive_burst_size = 64;
 // A flood that never lets the ring run empty still leaves most of the time to the worker.
 constexpr std::size_t max_port_read_count = 4096;
 
@@ -21,9 +20,7 @@ WorkerReceiver::WorkerReceiver(Options options, PortQueue& queue, DropCounters& 
       queue_(queue),
       drops_(drops),
       link_entries_(options_.queue_size),
-      link_datagrams_(batch_size) {
-  link_frames_.reserve(max_batch_count * batch_size);
-}
+      link_datagrams_(batch_size) {}
 
 void WorkerReceiver::add_sibling(WorkerReceiver& sibling) { siblings_.push_back({&sibling}); }
 
@@ -57,40 +54,61 @@ PacketThread::InputState WorkerReceiver::poll_datagrams(TimePoint current_time, 
 }
 
 void WorkerReceiver::release_datagrams() {
-  for (std::vector<Frame>* frames : {&link_frames_, &finished_frames_}) {
-    queue_.free_frames(*frames);
-    frames->clear();
-  }
+  queue_.free_frames(std::span(link_frames_).first(std::exchange(link_frame_count_, 0)));
+  queue_.free_frames(finished_frames_);
+  finished_frames_.clear();
 }
 
+// The driver starts to load each frame. A burst is parsed after the next has been read, by when
+// those loads have finished.
 std::size_t WorkerReceiver::read_port(std::size_t port, TimePoint current_time) {
-  const MacAddress mac_address = queue_.get_interface(port).mac_address;
-  std::array<Frame, receive_burst_size> storage;
   std::size_t count = 0;
-  while (count < max_port_read_count) {
-    const std::span<const Frame> frames = queue_.receive_frames(port, storage);
-    for (const Frame& frame : frames) {
-      Entry entry{.buffer = frame.buffer, .receive_time = current_time};
-      // The kernel answers a port probe, which is an empty datagram, as on the other paths.
-      if (parse_plain_packet({frame.data, frame.size}, mac_address, entry.packet) &&
-          entry.packet.has_destination(options_.address) && !entry.packet.get_payload().empty()) {
-        if (has_port(entry.packet.destination_port)) [[likely]] {
-          accept_entry(entry);
-          continue;
-        }
-        if (pass_to_sibling(entry)) continue;
-      }
-      queue_.pass_to_kernel(port, frame, /*is_for_gateway_address=*/false, current_time);
-    }
+  std::span<const Frame> frames = queue_.receive_frames(port, bursts_[0]);
+  for (std::size_t index = 1; !frames.empty(); ++index) {
     count += frames.size();
-    if (frames.size() < storage.size()) break;
+    const bool has_more = frames.size() == receive_burst_size && count < max_port_read_count;
+    const std::span<const Frame> next_frames =
+        has_more ? queue_.receive_frames(port, bursts_[index % 2]) : std::span<Frame>();
+    sort_frames(port, std::exchange(frames, next_frames), current_time);
   }
   return count;
 }
 
-bool WorkerReceiver::pass_to_sibling(const Entry& entry) {
+[[gnu::flatten]] void WorkerReceiver::sort_frames(std::size_t port, std::span<const Frame> frames,
+                                                  TimePoint current_time) {
+  const MacAddress mac_address = queue_.get_interface(port).mac_address;
+  for (const Frame& frame : frames) {
+    PlainPacket packet;
+    // The kernel answers a port probe, which is an empty datagram, as on the other paths.
+    if (!parse_plain_packet({frame.data, frame.size}, mac_address, packet) ||
+        !packet.has_destination(options_.address) || packet.get_payload().empty()) [[unlikely]] {
+      queue_.pass_to_kernel(port, frame, /*is_for_gateway_address=*/false, current_time);
+      continue;
+    }
+    // Most entries are written once, in place: a copy right after the writes would stall the CPU.
+    const bool is_direct =
+        packet.destination_port == options_.link_port && 2 * link_count_ < options_.queue_size;
+    Entry& entry = is_direct
+                       ? link_entries_[(first_index_ + link_count_++) & (options_.queue_size - 1)]
+                       : other_entry_;
+    entry.payload = packet.get_payload().data();
+    entry.buffer = frame.buffer;
+    entry.receive_time = current_time;
+    packet.read_source(entry.source);
+    entry.payload_size = static_cast<std::uint16_t>(packet.get_payload().size());
+    entry.destination_port = packet.destination_port;
+    if (is_direct) continue;
+    if (has_port(entry.destination_port)) {
+      accept_entry(entry);
+    } else if (!pass_to_sibling(entry)) {
+      queue_.pass_to_kernel(port, frame, /*is_for_gateway_address=*/false, current_time);
+    }
+  }
+}
+
+[[gnu::noinline]] bool WorkerReceiver::pass_to_sibling(const Entry& entry) {
   for (Sibling& sibling : siblings_) {
-    if (!sibling.receiver->has_port(entry.packet.destination_port)) continue;
+    if (!sibling.receiver->has_port(entry.destination_port)) continue;
     sibling.entries.push_back(entry);
     return true;
   }
@@ -118,17 +136,16 @@ void WorkerReceiver::exchange_entries() {
   taken_inbox_.clear();
 }
 
-[[gnu::always_inline]] inline void WorkerReceiver::accept_entry(const Entry& entry) {
-  const PlainPacket& packet = entry.packet;
-  if (packet.destination_port == options_.ledger_port) [[unlikely]] {
-    ledger_datagrams_.push_back({.source = packet.get_source(),
+[[gnu::noinline]] void WorkerReceiver::accept_entry(const Entry& entry) {
+  if (entry.destination_port == options_.ledger_port) [[unlikely]] {
+    ledger_datagrams_.push_back({.source = entry.source,
                                  .destination = {options_.address, options_.ledger_port},
-                                 .payload = packet.get_payload()});
+                                 .payload = entry.get_payload()});
     finished_frames_.push_back({.buffer = entry.buffer});
     return;
   }
   if (2 * link_count_ >= options_.queue_size) [[unlikely]] {
-    if (is_excess(packet.get_payload())) return drop_entry(entry, DropReason::above_fair_share);
+    if (is_excess(entry.get_payload())) return drop_entry(entry, DropReason::above_fair_share);
     if (link_count_ == options_.queue_size)
       return drop_entry(entry, DropReason::receive_buffer_full);
   }
@@ -141,21 +158,15 @@ void WorkerReceiver::drop_entry(const Entry& entry, DropReason reason) {
   queue_.free_frames({&frame, 1});
 }
 
-void WorkerReceiver::deliver_link_batch(TimePoint current_time) {
+[[gnu::flatten]] void WorkerReceiver::deliver_link_batch(TimePoint current_time) {
   const std::span datagrams = std::span(link_datagrams_).first(std::min(link_count_, batch_size));
   for (ReceivedDatagram& datagram : datagrams) {
     const Entry& entry = link_entries_[first_index_++ & (options_.queue_size - 1)];
-    const PlainPacket& packet = entry.packet;
-    if (packet.is_ipv4) {
-      datagram.source.address = IpAddress::read_ipv4(packet.get_source_bytes());
-    } else {
-      datagram.source.address = IpAddress::read_ipv6(packet.get_source_bytes());
-    }
-    datagram.source.port = packet.source_port;
-    datagram.payload = packet.get_payload();
+    datagram.source = entry.source;
+    datagram.payload = entry.get_payload();
     // A sibling may have read its clock after this thread.
     datagram.queue_delay = std::max<Duration>(current_time - entry.receive_time, 0s);
-    datagram.buffer_handle = &(link_frames_.emplace_back().buffer = entry.buffer);
+    datagram.buffer_handle = &(link_frames_[link_frame_count_++].buffer = entry.buffer);
   }
   link_count_ -= datagrams.size();
   options_.handle_link_datagrams(datagrams, current_time);

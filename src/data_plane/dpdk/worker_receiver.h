@@ -40,10 +40,18 @@ class WorkerReceiver {
   void release_datagrams();
 
  private:
+  static constexpr std::size_t receive_burst_size = 32;
+
   struct Entry {
-    PlainPacket packet;
+    // It has all that a handler needs, because the frame may have left the cache by then.
+    [[nodiscard]] MutableByteSpan get_payload() const { return {payload, payload_size}; }
+
+    std::uint8_t* payload = nullptr;
     FrameBuffer* buffer = nullptr;
     TimePoint receive_time;
+    Endpoint source;
+    std::uint16_t payload_size = 0;
+    std::uint16_t destination_port = 0;
   };
   struct Sibling {
     WorkerReceiver* receiver = nullptr;
@@ -52,6 +60,7 @@ class WorkerReceiver {
 
   // Returns the number of frames that it has read.
   std::size_t read_port(std::size_t port, TimePoint current_time);
+  void sort_frames(std::size_t port, std::span<const Frame> frames, TimePoint current_time);
   [[nodiscard]] bool has_port(std::uint16_t port) const {
     return port == options_.link_port || port == options_.ledger_port;
   }
@@ -71,13 +80,15 @@ class WorkerReceiver {
   std::vector<Entry> inbox_;  // Guarded by inbox_mutex_.
   std::vector<Entry> taken_inbox_;
 
+  std::array<std::array<Frame, receive_burst_size>, 2> bursts_;
+  Entry other_entry_;
   std::vector<Entry> link_entries_;  // A ring.
   std::size_t first_index_ = 0;
   std::size_t link_count_ = 0;
   std::vector<ReceivedDatagram> link_datagrams_;
   std::vector<ReceivedDatagram> ledger_datagrams_;
-  // Handles point into it, so it never grows beyond its reserved size.
-  std::vector<Frame> link_frames_;
+  std::array<Frame, max_batch_count * batch_size> link_frames_;  // Handles point into it.
+  std::size_t link_frame_count_ = 0;
   std::vector<Frame> finished_frames_;
 };
 

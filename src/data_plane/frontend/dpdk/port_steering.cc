@@ -113,8 +113,8 @@ TimePoint PortSteering::finish_iteration(TimePoint current_time) {
   return is_flushed ? TimePoint::max() : current_time + PortQueue::flush_retry_interval;
 }
 
-[[gnu::always_inline]] inline PortSteering::Recipient PortSteering::find_recipient(
-    const PlainPacket& packet, PerEdgeSide<bool> sides) const {
+PortSteering::Recipient PortSteering::find_recipient(const PlainPacket& packet,
+                                                     PerEdgeSide<bool> sides) const {
   const auto is_for = [&packet](const Endpoint& endpoint) {
     return packet.destination_port == endpoint.port && packet.has_destination(endpoint.address);
   };
@@ -126,8 +126,7 @@ TimePoint PortSteering::finish_iteration(TimePoint current_time) {
   return is_for(edge_.ike_endpoint) ? ike : kernel;
 }
 
-[[gnu::always_inline]] inline bool PortSteering::charge_commitment(const SteeringPacket& packet,
-                                                                   std::int64_t time) {
+bool PortSteering::charge_commitment(const SteeringPacket& packet, std::int64_t time) {
   PortSteeringTable::Tunnel& tunnel = table_.get_tunnel(packet.tunnel_index);
   const std::uint32_t side = packet.is_from_tenant;
   // Anyone can send ESP with a tunnel's SPI, so only that from its peer's address counts.
@@ -141,10 +140,8 @@ TimePoint PortSteering::finish_iteration(TimePoint current_time) {
          charge_packet_meter(network->charged_times[side], tunnel.shared_interval, time);
 }
 
-[[gnu::always_inline]] inline bool PortSteering::steer_packet(Candidate& candidate,
-                                                              PacketRouter& router,
-                                                              TimePoint current_time,
-                                                              Frame& output) {
+bool PortSteering::steer_packet(Candidate& candidate, PacketRouter& router, TimePoint current_time,
+                                Frame& output) {
   SteeringPacket& packet = candidate.packet;
   const PlainPacket& plain = candidate.plain;
   const Recipient recipient = packet.is_from_tenant != 0 ? vxlan : nat_t;
@@ -193,8 +190,8 @@ TimePoint PortSteering::finish_iteration(TimePoint current_time) {
 }
 
 // One packet's lookups are a chain of cache misses. Each pass starts the loads of the next.
-void PortSteering::handle_batch(std::size_t port, std::span<const Frame> frames,
-                                PacketRouter& router, TimePoint current_time) {
+[[gnu::flatten]] void PortSteering::handle_batch(std::size_t port, std::span<const Frame> frames,
+                                                 PacketRouter& router, TimePoint current_time) {
   const MacAddress mac_address = queue_.get_interface(port).mac_address;
   const PerEdgeSide<bool> sides = is_edge_open_ ? port_sides_[port] : PerEdgeSide<bool>{};
   std::size_t candidate_count = 0;
@@ -257,8 +254,8 @@ void PortSteering::handle_batch(std::size_t port, std::span<const Frame> frames,
   if (!finished_frames_.empty()) deliver_datagrams(router, current_time);
 }
 
-void PortSteering::drop_packet(const Candidate& candidate, SteeringVerdict verdict,
-                               PacketRouter& router) {
+[[gnu::noinline]] void PortSteering::drop_packet(const Candidate& candidate,
+                                                 SteeringVerdict verdict, PacketRouter& router) {
   (candidate.packet.is_from_tenant != 0 ? counters_.received_from_tenants
                                         : counters_.received_from_peers)
       .increment();
@@ -267,8 +264,8 @@ void PortSteering::drop_packet(const Candidate& candidate, SteeringVerdict verdi
   finished_frames_.push_back({.buffer = candidate.buffer});
 }
 
-void PortSteering::defer_datagram(Recipient recipient, const PlainPacket& packet,
-                                  FrameBuffer* buffer) {
+[[gnu::noinline]] void PortSteering::defer_datagram(Recipient recipient, const PlainPacket& packet,
+                                                    FrameBuffer* buffer) {
   finished_frames_.push_back({.buffer = buffer});
   if (!has_valid_checksum(packet)) return counters_.drops.count_drop(DropReason::invalid_checksum);
   const std::array endpoints{&edge_.ike_endpoint, &edge_.nat_t_endpoint, &edge_.vxlan_endpoint,
@@ -280,7 +277,8 @@ void PortSteering::defer_datagram(Recipient recipient, const PlainPacket& packet
        .ds_field = get_ds_field({packet.ip, packet.ip_size})});
 }
 
-void PortSteering::deliver_datagrams(PacketRouter& router, TimePoint current_time) {
+[[gnu::noinline]] void PortSteering::deliver_datagrams(PacketRouter& router,
+                                                       TimePoint current_time) {
   if (!datagrams_[ike].empty()) router.handle_ike_datagrams(datagrams_[ike], current_time);
   if (!datagrams_[nat_t].empty()) router.handle_nat_t_datagrams(datagrams_[nat_t], current_time);
   if (!datagrams_[vxlan].empty()) router.handle_vxlan_datagrams(datagrams_[vxlan]);
