@@ -68,8 +68,10 @@ bool charge_packet_meter(std::int64_t& charged_time, std::uint32_t interval, std
 
 PortSteering::PortSteering(const FrontendConfig& config, PortSides port_sides,
                            LinkMemberId frontend, UdpSocket& link_socket, NextHopTable next_hops,
-                           PortQueue& queue, PacketCounters& counters)
-    : edge_(config.edge),
+                           PortQueue& queue, PacketCounters& counters,
+                           std::function<TimePoint()> read_time)
+    : read_time_(std::move(read_time)),
+      edge_(config.edge),
       link_endpoint_(link_socket.get_local_endpoint()),
       port_sides_(std::move(port_sides)),
       queue_(queue),
@@ -99,7 +101,12 @@ PacketThread::InputState PortSteering::poll_frames(PacketRouter& router, TimePoi
       }
     }
     queue_.flush_frames();
-    if (!has_full_batch) return state;
+    if (!has_full_batch) {
+      backlog_time_ = {};
+      return state;
+    }
+    const TimePoint round_start_time = std::exchange(current_time, read_time_());
+    backlog_time_ += std::min(current_time - round_start_time, max_round_time);
   }
   return backlogged;
 }
@@ -178,8 +185,13 @@ bool PortSteering::steer_packet(Candidate& candidate, PacketRouter& router, Time
       return false;
     }
   }
+  const bool is_committed = charge_commitment(packet, time);
+  if (!is_committed && backlog_time_ >= max_backlog_time) [[unlikely]] {
+    drop_packet(candidate, verdict_above_fair_share, router);
+    return false;
+  }
   const std::uint32_t kind = recipient == vxlan ? steered_kind_tenant : steered_kind_esp;
-  const std::uint32_t flags = charge_commitment(packet, time) ? 0 : steered_excess_flag;
+  const std::uint32_t flags = is_committed ? 0 : steered_excess_flag;
   write_big_endian(payload.data(), kind << 24U | flags << 16U | packet.tunnel_index);
   write_big_endian(&payload[offsetof(SteeredHeader, counter)], worker.counter++);
   write_big_endian(&payload[offsetof(SteeredHeader, link_id)], worker.link_id);

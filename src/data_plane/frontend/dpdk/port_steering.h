@@ -18,11 +18,16 @@ class PortSteering {
 
   static constexpr std::size_t batch_size = 64;
   static constexpr std::size_t max_batch_count = 32;  // For each port and poll.
+  // After working this long without emptying its rings, it drops excess packets until they are
+  // empty. Otherwise the rings would overflow, at the cost of all tenants.
+  static constexpr Duration max_backlog_time = 4ms;
+  // A longer round of the ports counts as this, because the thread may have had no core.
+  static constexpr Duration max_round_time = 500us;
 
   // Every reference must outlive this object. next_hops has only routes through the internal port.
   PortSteering(const FrontendConfig& config, PortSides port_sides, LinkMemberId frontend,
                UdpSocket& link_socket, NextHopTable next_hops, PortQueue& queue,
-               PacketCounters& counters);
+               PacketCounters& counters, std::function<TimePoint()> read_time = Clock::now);
 
   [[nodiscard]] SteeringMirror& get_mirror() { return table_; }
   // End markers must leave through it, behind the steered packets.
@@ -60,6 +65,7 @@ class PortSteering {
   void defer_datagram(Recipient recipient, const PlainPacket& packet, FrameBuffer* buffer);
   void deliver_datagrams(PacketRouter& router, TimePoint current_time);
 
+  const std::function<TimePoint()> read_time_;
   const EdgeConfig edge_;
   const Endpoint link_endpoint_;
   const PortSides port_sides_;
@@ -71,6 +77,7 @@ class PortSteering {
   PortSteeringTable table_;
   bool is_edge_open_ = false;
   bool has_traffic_ = false;
+  Duration backlog_time_{};
   // A relayed packet has no excess flag, so beyond this rate only commitments pass.
   RateLimiter relay_limiter_{10us, /*burst_size=*/4096};
 

@@ -21,12 +21,14 @@ struct SteeringPorts {
                  *link_socket,
                  NextHopTable::open([] {}, queue.get_interface(MemoryPorts::internal_port).index)
                      .value(),
-                 queue, port_counters) {}
+                 queue, port_counters, [this] { return clock_time += round_time; }) {}
 
   const FrontendConfig config{.edge = {.ike_endpoint = make_endpoint("192.0.2.1:500"),
                                        .nat_t_endpoint = make_endpoint("192.0.2.1:4500"),
                                        .vxlan_endpoint = make_endpoint("198.51.100.1:4789"),
                                        .accepts_raw_esp = true}};
+  TimePoint clock_time;
+  Duration round_time{};
   PacketCounters port_counters;
   MemoryPorts ports;
   PortQueue& queue = ports.set->add_queue(port_counters.drops);
@@ -81,6 +83,7 @@ class PortSteeringTest : protected SteeringPorts, public ForwarderFixture {
   std::vector<Delivery> steer_frames(const std::vector<Bytes>& frames,
                                      std::size_t port = MemoryPorts::outside_port) {
     ports.driver->get_rings(port).incoming_frames.assign(frames.begin(), frames.end());
+    clock_time = time_;
     steering.poll_frames(forwarder_.get_packet_router(), time_, /*is_stale=*/false);
     std::ignore = steering.finish_iteration(time_);
     std::vector<Delivery> deliveries;
@@ -183,6 +186,26 @@ TEST_F(PortSteeringTest, FlagsWhatExceedsACommitmentOrComesFromAnotherAddress) {
   EXPECT_TRUE(deliveries[0].is_excess);
   EXPECT_NEAR(static_cast<double>(std::ranges::count(deliveries, false, &Delivery::is_excess)), 100,
               1);
+}
+
+TEST_F(PortSteeringTest, DropsOnlyExcessPacketsWhileItCannotEmptyItsRings) {
+  const TunnelCommitment commitment{
+      .vni = 100, .peer_address = peer_.address, .inbound_rate = 1'000'000};
+  steering.get_mirror().set_commitment(1, &commitment);
+  round_time = 1s;
+  std::vector<Bytes> frames;
+  for (int count = 0; count < 1000; ++count)
+    frames.insert(frames.end(), {make_esp_frame(1), make_esp_frame(2)});
+
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    const std::vector<Delivery> deliveries = steer_frames(frames);
+
+    EXPECT_EQ(std::ranges::count(deliveries, 1, &Delivery::tunnel_index), 1000);
+    EXPECT_EQ(std::ranges::count(deliveries, 2, &Delivery::tunnel_index),
+              PortSteering::max_backlog_time / PortSteering::max_round_time *
+                  PortSteering::batch_size / 2);
+    time_ = clock_time;
+  }
 }
 
 TEST_F(PortSteeringTest, AppliesAWorkersLimitToOneTunnel) {
