@@ -39,6 +39,15 @@ Workers pass each other the datagrams that the card's hash has put into the wron
 The front end runs `steering_function.h` on its one packet thread, on a mirror of the tables with one cache line for each tunnel.
 An end marker then follows the packets in the same transmit queue, and needs no fence. Several threads would need the BPF program's fence and tables with concurrent readers.
 
+On af_packet, sending a packet costs far more than dropping it, and a flood of excess packets overflowed the front end's own ring: committed tunnels got 12%.
+So a front end that cannot empty its rings drops excess packets.
+
+### Frames from before the start
+
+The first run of `chaos.yaml` delivered 10,073 outbound packets twice, and the first of them just as a front end restarted.
+`net_af_packet` opens its socket for all protocols, allocates its rings, and only then binds. Meanwhile it captures every interface of the namespace, including a sibling's link.
+A process now discards what its rings hold when the devices have started.
+
 ### Sleep by timer
 
 Neither memif nor af_packet has receive interrupts in 22.11. The poll interval doubles from `batch_interval` to 1 ms while nothing arrives.

@@ -45,7 +45,7 @@ class Guest:
         number = next(self._command_numbers)
         assert self.process.stdin
         self.process.stdin.write(f"echo begin {number}; (set -e\n{script}\n) < /dev/null 2>&1; "
-                                  f"echo end {number} $?\n".encode())
+                                 f"echo end {number} $?\n".encode())
         self.process.stdin.flush()
         output, status = self._wait_for_output(rf"begin {number}\n(.*)end {number} (\d+)\n")
         assert status == "0", f"{script!r} exited with {status}:\n{output}"

@@ -87,6 +87,19 @@ TEST_F(PortQueueTest, AFloodToTheGatewayAddressLeavesTheKernelItsOtherTraffic) {
   EXPECT_EQ(queue_.get_counters(0).to_kernel.get_value(), 2 * PortQueue::kernel_burst_size + 1);
 }
 
+TEST_F(PortQueueTest, DiscardsWhatTheRingsHeldAtTheStart) {
+  PrivateNetwork::run_commands("ip tuntap add late0 mode tap");
+  auto driver = std::make_unique<MemoryDriver>();
+  std::deque<Bytes>& frames = driver->get_rings(0, /*queue=*/1).incoming_frames;
+  frames.assign(1000, Bytes(60));
+
+  const auto set = PortSet::start(std::move(driver), {.ports = {{"late0"}}}, /*thread_count=*/2,
+                                  /*held_buffer_count=*/0);
+
+  ASSERT_TRUE(set.has_value());
+  EXPECT_EQ(frames.size(), 0);
+}
+
 TEST_F(PortQueueTest, TheInterfaceFollowsTheDevicesCarrier) {
   for (const bool is_up : {true, false, true}) {
     ports_.driver->has_carrier = is_up;

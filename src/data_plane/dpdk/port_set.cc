@@ -34,6 +34,24 @@ Expected<std::unique_ptr<DeviceDriver>> load_driver() {
       reinterpret_cast<decltype(&ipsecgw_create_device_driver)>(symbol)());
 }
 
+// net_af_packet receives from every interface until it has bound its socket. Those frames are
+// copies of packets that other processes have forwarded.
+void discard_early_frames(DeviceDriver& driver, const DriverOptions& options) {
+  // It exceeds any ring, and ends the loop under a flood.
+  constexpr std::size_t max_frame_count = 1 << 22;
+  std::array<Frame, 64> frames;
+  for (std::size_t port = 0; port < options.devices.size(); ++port) {
+    for (std::uint16_t queue = 0; queue < options.queue_count; ++queue) {
+      for (std::size_t total_count = 0; total_count < max_frame_count;) {
+        const std::size_t count = driver.receive_frames(port, queue, frames);
+        if (count == 0) break;
+        driver.free_buffers(std::span(frames).first(count));
+        total_count += count;
+      }
+    }
+  }
+}
+
 }  // namespace
 
 Expected<std::unique_ptr<PortSet>> PortSet::open(const DpdkConfig& config, std::size_t thread_count,
@@ -72,6 +90,7 @@ Expected<std::unique_ptr<PortSet>> PortSet::start(std::unique_ptr<DeviceDriver> 
   if (const std::string problem = set->driver_->start_devices(options); !problem.empty()) {
     return make_field_error(ErrorCode::failed_precondition, "dpdk", "{}", problem);
   }
+  discard_early_frames(*set->driver_, options);
   // A card keeps its own address, which a cloud's network may enforce. A virtual device has no
   // filter.
   for (std::size_t index = 0; index < set->ports_.size(); ++index) {
