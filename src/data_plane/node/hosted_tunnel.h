@@ -54,11 +54,10 @@ struct alignas(64) HostedTunnel {
            });
   }
 
-  // Starts loading what the fast path reads for a packet in direction, which is one of meters.
-  void prefetch_counters(const DirectionMeters& direction) const {
+  // Starts loading what the fast path reads.
+  void prefetch_counters() const {
     __builtin_prefetch(&traffic);
-    __builtin_prefetch(&meters);
-    __builtin_prefetch(&direction);
+    prefetch_lines<3>(&meters);
   }
   // The same for the stages.
   void prefetch_state() const {

@@ -11,6 +11,7 @@
 namespace ipsecgw {
 
 struct HostedTunnel;
+struct TenantMeters;
 
 struct SaRecord {
   // Whether every rule on addresses, protocols and ports is known to admit packet. Other packets
@@ -29,8 +30,9 @@ struct SaRecord {
 };
 
 struct alignas(64) InboundRecord : SaRecord {
-  // These three are for the packets that the record covers.
+  // Except for tenant, these are for the packets that the record covers.
   std::array<std::uint8_t, vxlan_headers_size> vxlan_headers{};
+  const TenantMeters* tenant = nullptr;
   FrameTemplate frame_template;
   const NextHop* next_hop = nullptr;
 };
@@ -38,6 +40,7 @@ struct alignas(64) InboundRecord : SaRecord {
 struct alignas(64) OutboundRecord : SaRecord {
   std::optional<IpAddress> only_vtep;
   Vni vni = 0;
+  const TenantMeters* tenant = nullptr;
   FrameTemplate frame_template;
 };
 

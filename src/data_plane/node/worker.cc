@@ -12,8 +12,6 @@ namespace {
 
 // A transmit ring of 256 full-sized packets lasts 120 microseconds at 25 Gbit/s.
 constexpr Duration flush_retry_interval = 50us;
-// Of a steered VXLAN datagram with IPv4 and TCP inside.
-constexpr std::size_t headers_size = 114;
 
 std::unique_ptr<PacketOutput> create_output(EdgeOutput* edge_output, LinkPort& link) {
   if (edge_output == nullptr) return std::make_unique<RelayAdapter>(link);
@@ -57,7 +55,7 @@ void Worker::handle_directive(const proto::NodeDirective& directive, TimePoint c
 
 void Worker::handle_link_datagrams(std::span<const ReceivedDatagram> datagrams,
                                    TimePoint current_time) {
-  for (const ReceivedDatagram& datagram : datagrams) prefetch_bytes(datagram.payload, headers_size);
+  for (const ReceivedDatagram& datagram : datagrams) __builtin_prefetch(datagram.payload.data());
   while (!datagrams.empty()) {
     const bool is_steered = has_steered_header(datagrams.front().payload);
     const auto end = std::ranges::find(

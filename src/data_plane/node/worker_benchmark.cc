@@ -2,6 +2,7 @@
 // made in advance, and there are too many of them to stay in a core's cache.
 #include <benchmark/benchmark.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 
 #include <random>
 
@@ -126,8 +127,11 @@ class WorkerBenchmark {
                                   input == Input::relay ? nullptr : &output_},
                     directive, time_);
     for (std::int64_t count = 0; count < state.range(0); ++count) {
-      worker_->handle_acquire(frontend_.add_tunnel(static_cast<proto::EspCipher>(state.range(1))),
-                              time_);
+      proto::AcquireCommand command =
+          frontend_.add_tunnel(static_cast<proto::EspCipher>(state.range(1)));
+      // Most packets then exceed their commitment, which is the costlier case.
+      command.mutable_spec()->mutable_committed_rate()->set_bits_per_second(4000);
+      worker_->handle_acquire(command, time_);
       run_iteration();
     }
   }
@@ -145,7 +149,9 @@ class WorkerBenchmark {
       }
       if (lends_buffers_) pool_.lend_buffers(input_.datagrams);
       const Duration start_time = read_thread_cpu_time();
+      prctl(PR_SET_NAME, "measured");  // For `perf report --comms`.
       run_pass(batch_ends, batch_size);
+      prctl(PR_SET_NAME, "generator");
       state_.SetIterationTime(to_seconds(read_thread_cpu_time() - start_time));
     }
     const std::uint64_t processed_count =
@@ -169,8 +175,7 @@ class WorkerBenchmark {
         .handle_directive(directive);
   }
 
-  // Not inlined, so that a profile can select it.
-  [[gnu::noinline]] void run_pass(std::span<const std::size_t> batch_ends, std::size_t batch_size) {
+  void run_pass(std::span<const std::size_t> batch_ends, std::size_t batch_size) {
     std::size_t batch_start = 0;
     for (const std::size_t batch_end : batch_ends) {
       time_ += batch_size * arrival_interval;

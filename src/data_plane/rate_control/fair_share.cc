@@ -17,13 +17,8 @@ constexpr double max_share = 10;
 
 }  // namespace
 
-void FairShare::charge_work(TenantUsage& tenant, double work, TimePoint time) {
-  if (std::exchange(tenant.interval_number, interval_number_) != interval_number_) {
-    tenant.interval_work = 0;
-  }
-  const double previous_work = std::exchange(tenant.interval_work, tenant.interval_work + work);
-  max_interval_work_ = std::max(max_interval_work_, tenant.interval_work);
-  if (!share_) return;
+void FairShare::charge_share(TenantUsage& tenant, double previous_work, double work,
+                             TimePoint time) {
   if (tenant.interval_work >= near_share_work_ && previous_work < near_share_work_) {
     ++near_share_tenant_count_;
   }

@@ -38,8 +38,8 @@ class RateEnforcer {
   void set_packet_path(ClassMeters& meters, LinkMemberId ingress, LinkMemberId egress) const;
 
   // Charges no bucket. Once an admitted packet is processed, call one of the charge methods.
-  [[nodiscard]] Expected<void, DropReason> admit_packet(TunnelMeters& meters, MeteredPacket packet,
-                                                        TimePoint arrival_time) {
+  [[nodiscard, gnu::always_inline]] Expected<void, DropReason> admit_packet(
+      TunnelMeters& meters, MeteredPacket packet, TimePoint arrival_time) {
     arrival_time_ = arrival_time;
     work_ += meters.cost.get_cost(packet.size);
     if (is_overloaded()) [[unlikely]]
@@ -51,13 +51,16 @@ class RateEnforcer {
   // Continues with a packet after which others have been admitted.
   void resume_packet(TimePoint arrival_time) { arrival_time_ = arrival_time; }
   // Admitted ESP must pass this check again as plaintext.
-  [[nodiscard]] Expected<void, DropReason> check_peak_rates(TunnelMeters& meters,
-                                                            MeteredPacket packet) const {
+  [[nodiscard, gnu::always_inline]] Expected<void, DropReason> check_peak_rates(
+      TunnelMeters& meters, MeteredPacket packet) const {
     const auto [traffic_class, is_expedited, size] = packet;
     const DirectionMeters& direction = meters.get_direction(traffic_class);
+    // The commitment is tested last, because that result is the least predictable.
+    const bool has_peak_credit = direction.peak.has_credit(arrival_time_, is_expedited);
+    if (has_peak_credit && !meters.tenant->has_share) [[likely]]
+      return {};
     if (direction.is_committed(arrival_time_, is_expedited)) return {};
-    if (direction.peak.has_credit(arrival_time_, is_expedited)) {
-      if (!meters.tenant->has_share) return {};
+    if (has_peak_credit) {
       ExcessMeters& excess = meters.get_excess(traffic_class);
       const TokenBucket& bucket =
           excess.update_fair_bucket(meters.tenant->get_share(traffic_class));
@@ -68,7 +71,8 @@ class RateEnforcer {
   }
 
   // A packet that has waited is charged as of its arrival_time, so a backlog is not a burst.
-  void charge_packet(TunnelMeters& meters, MeteredPacket inner_packet, TimePoint arrival_time) {
+  [[gnu::always_inline]] void charge_packet(TunnelMeters& meters, MeteredPacket inner_packet,
+                                            TimePoint arrival_time) {
     const auto [traffic_class, is_expedited, size] = inner_packet;
     DirectionMeters& direction = meters.get_direction(traffic_class);
     const double work = meters.cost.get_cost(size);

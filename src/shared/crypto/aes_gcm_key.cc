@@ -1,6 +1,7 @@
 #include "shared/crypto/aes_gcm_key.h"
 
-#include <openssl/crypto.h>
+#include <cstring>
+#include <mutex>
 
 #include "shared/common/error.h"
 #include "shared/common/secret.h"
@@ -23,9 +24,21 @@ std::array<GcmFunctions, 2> select_functions() {
            {manager->gcm256_pre, manager->gcm256_enc, manager->gcm256_dec}}};
 }
 
+// Set by the first key's constructor, so that a packet needs no test for that.
+std::array<GcmFunctions, 2> selected_functions;
+
 const GcmFunctions& get_functions(bool is_aes_256) {
-  static const std::array<GcmFunctions, 2> functions = select_functions();
-  return functions[is_aes_256 ? 1 : 0];
+  return selected_functions[is_aes_256 ? 1 : 0];
+}
+
+// It takes constant time.
+bool are_tags_equal(const std::uint8_t* first, const std::uint8_t* second) {
+  std::array<std::uint64_t, 4> words{};
+  std::memcpy(words.data(), first, AesGcmKey::tag_size);
+  std::memcpy(&words[2], second, AesGcmKey::tag_size);
+  std::uint64_t difference = (words[0] ^ words[2]) | (words[1] ^ words[3]);
+  asm("" : "+r"(difference));  // The compiler must not test the halves one by one.
+  return difference == 0;
 }
 
 const gcm_key_data* as_key_data(const std::uint8_t* bytes) {
@@ -35,6 +48,8 @@ const gcm_key_data* as_key_data(const std::uint8_t* bytes) {
 }  // namespace
 
 AesGcmKey::AesGcmKey(ByteSpan key) : is_aes_256_(key.size() == IMB_GCM_256_KEY_LEN) {
+  static std::once_flag selection_flag;
+  std::call_once(selection_flag, [] { selected_functions = select_functions(); });
   static_assert(sizeof(gcm_key_data) <= key_data_size);
   IPSECGW_CHECK(is_aes_256_ || key.size() == IMB_GCM_128_KEY_LEN, "key.size()={}", key.size());
   get_functions(is_aes_256_)
@@ -62,7 +77,7 @@ bool AesGcmKey::decrypt_message(const Nonce& nonce, ByteSpan associated_data, By
       .decrypt(as_key_data(key_data_.data()), &context, output, message.data(), ciphertext_size,
                nonce.data(), associated_data.data(), associated_data.size(), expected_tag.data(),
                tag_size);
-  return CRYPTO_memcmp(expected_tag.data(), message.data() + ciphertext_size, tag_size) == 0;
+  return are_tags_equal(expected_tag.data(), message.data() + ciphertext_size);
 }
 
 }  // namespace ipsecgw

@@ -10,6 +10,7 @@ LedgerHandle EntryTable::open_entry(const LedgerKey& key) {
   if (free_handles_.empty()) {
     iterator->second = static_cast<LedgerHandle>(entries_.size());
     entries_.emplace_back();
+    for (HandleList* list : {&changed_, &unsent_}) list->handles.resize(entries_.size() + 1);
   } else {
     iterator->second = free_handles_.back();
     free_handles_.pop_back();
@@ -56,16 +57,21 @@ void EntryTable::mark_all_changed() {
 }
 
 void EntryTable::append_unsent_entries(Bytes& payload, std::size_t max_size) {
-  for (; !unsent_.empty(); unsent_.pop_back()) {
-    Entry& entry = get_entry(unsent_.back());
+  constexpr std::size_t prefetch_distance = 8;
+  std::size_t size = payload.size();
+  payload.resize(max_size);
+  for (std::size_t& count = unsent_.count; count != 0; --count) {
+    if (count > prefetch_distance) prefetch_entry(unsent_.handles[count - 1 - prefetch_distance]);
+    Entry& entry = get_entry(unsent_.handles[count - 1]);
     if (entry.record.tenure != 0) {
-      LedgerRecord record = entry.record;
-      if (!entry.is_serial_number_changed) record.serial_number = 0;
-      if (payload.size() + record.get_encoded_size() > max_size) return;
-      append_record(record, payload);
+      const std::size_t record_size = write_record(entry.record, entry.is_serial_number_changed,
+                                                   std::span(payload).subspan(size));
+      if (record_size == 0) break;
+      size += record_size;
     }
     entry.is_changed = entry.is_serial_number_changed = false;
   }
+  payload.resize(size);
 }
 
 }  // namespace ipsecgw

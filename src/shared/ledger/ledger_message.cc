@@ -5,12 +5,11 @@
 namespace ipsecgw {
 namespace {
 
-constexpr std::size_t record_size_before_address = 35;
 constexpr std::uint8_t serial_number_flag = 0x80;
 
 // Parses the record at the start of input. Returns false if it is malformed.
-bool parse_record(ByteSpan input, LedgerRecord& record) {
-  if (input.size() < record_size_before_address) return false;
+[[gnu::always_inline]] inline bool parse_record(ByteSpan input, LedgerRecord& record) {
+  if (input.size() < LedgerRecord::size_before_address) return false;
   ReadCursor cursor(input.data());
   record.tenure = cursor.read_integer<TenureId>();
   record.sa_id = cursor.read_integer<SaId>();
@@ -20,7 +19,7 @@ bool parse_record(ByteSpan input, LedgerRecord& record) {
   const auto family_and_flag = cursor.read_integer<std::uint8_t>();
   const AddressFamily family{
       static_cast<std::uint8_t>(family_and_flag & (serial_number_flag - 1U))};
-  const ByteSpan address = input.subspan(record_size_before_address);
+  const ByteSpan address = input.subspan(LedgerRecord::size_before_address);
   if (family == AddressFamily::ipv4 && address.size() >= IpAddress::ipv4_size) {
     record.peer.address = IpAddress::read_ipv4(address.data());
   } else if (family == AddressFamily::ipv6 && address.size() >= IpAddress::ipv6_size) {
@@ -36,27 +35,6 @@ bool parse_record(ByteSpan input, LedgerRecord& record) {
 }
 
 }  // namespace
-
-std::size_t LedgerRecord::get_encoded_size() const {
-  return record_size_before_address + peer.address.get_bytes().size() +
-         (serial_number != 0 ? sizeof(serial_number) : 0);
-}
-
-void LedgerRecord::merge_counters(const LedgerRecord& other) {
-  if (other.sa_id == session_entry_id) [[unlikely]] {
-    if (other.inbound_mark > inbound_mark) outbound_limit = other.outbound_limit;
-    inbound_mark = std::max(inbound_mark, other.inbound_mark);
-    return;
-  }
-  if (other.inbound_mark > inbound_mark) {
-    inbound_mark = other.inbound_mark;
-    peer = other.peer;
-  } else if (other.inbound_mark == inbound_mark && other.peer.port == 0) {
-    peer = {};
-  }
-  outbound_limit = std::max(outbound_limit, other.outbound_limit);
-  serial_number = std::max(serial_number, other.serial_number);
-}
 
 void UpdateSet::merge_numbers(const UpdateSet& other) {
   const UpdateNumber merged_highest = std::max(highest, other.highest);
@@ -80,17 +58,33 @@ void write_update_header(const UpdateHeader& header, MutableByteSpan payload) {
 void append_record(const LedgerRecord& record, Bytes& payload) {
   const std::size_t offset = payload.size();
   payload.resize(offset + record.get_encoded_size());
-  WriteCursor cursor(&payload[offset]);
+  std::ignore =
+      write_record(record, /*has_serial_number=*/true, std::span(payload).subspan(offset));
+}
+
+std::size_t write_record(const LedgerRecord& record, bool has_serial_number,
+                         MutableByteSpan output) {
+  const std::uint64_t serial_number = has_serial_number ? record.serial_number : 0;
+  const ByteSpan address = record.peer.address.get_bytes();
+  const std::size_t size = LedgerRecord::size_before_address + address.size() +
+                           (serial_number != 0 ? sizeof(serial_number) : 0);
+  if (size > output.size()) return 0;
+  WriteCursor cursor(output.data());
   cursor.write_integer(record.tenure);
   cursor.write_integer(record.sa_id);
   cursor.write_integer(record.inbound_mark);
   cursor.write_integer(record.outbound_limit);
   cursor.write_integer(record.peer.port);
   const auto family = static_cast<std::uint8_t>(record.peer.address.get_family());
-  cursor.write_integer<std::uint8_t>(record.serial_number != 0 ? family | serial_number_flag
-                                                               : family);
-  cursor.write_bytes(record.peer.address.get_bytes());
-  if (record.serial_number != 0) cursor.write_integer(record.serial_number);
+  cursor.write_integer<std::uint8_t>(serial_number != 0 ? family | serial_number_flag : family);
+  // A constant size needs no call of memmove.
+  if (record.peer.address.is_ipv4()) {
+    cursor.write_bytes(address.first<IpAddress::ipv4_size>());
+  } else {
+    cursor.write_bytes(address.first<IpAddress::ipv6_size>());
+  }
+  if (serial_number != 0) cursor.write_integer(serial_number);
+  return size;
 }
 
 std::optional<UpdateHeader> parse_update(ByteSpan payload, std::vector<LedgerRecord>& records) {

@@ -1,6 +1,7 @@
 // The payloads that a worker and its witnesses exchange. Integers are in network byte order.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <utility>
@@ -38,6 +39,8 @@ inline constexpr SaId session_entry_id = UINT64_MAX;
 // Each number only grows. A tenure's own entry has the lineage of its TenureRecord as inbound_mark,
 // the successor as outbound_limit, and the deletion watermark as serial_number.
 struct LedgerRecord {
+  static constexpr std::size_t size_before_address = 35;
+
   TenureId tenure = 0;
   SaId sa_id = 0;
   std::uint64_t inbound_mark = 0;
@@ -46,10 +49,27 @@ struct LedgerRecord {
   Endpoint peer;  // Source of the packet that set inbound_mark. Port 0 means unknown.
 
   [[nodiscard]] LedgerKey get_key() const { return {tenure, sa_id}; }
-  [[nodiscard]] std::size_t get_encoded_size() const;
+  [[nodiscard]] std::size_t get_encoded_size() const {
+    return size_before_address + peer.address.get_bytes().size() +
+           (serial_number != 0 ? sizeof(serial_number) : 0);
+  }
   // Takes the maximum of each number, and the peer of the higher inbound_mark. With equal marks, a
   // cleared peer is the later value. other.sa_id says whether it is a session entry.
-  void merge_counters(const LedgerRecord& other);
+  void merge_counters(const LedgerRecord& other) {
+    if (other.sa_id == session_entry_id) [[unlikely]] {
+      if (other.inbound_mark > inbound_mark) outbound_limit = other.outbound_limit;
+      inbound_mark = std::max(inbound_mark, other.inbound_mark);
+      return;
+    }
+    if (other.inbound_mark > inbound_mark) {
+      inbound_mark = other.inbound_mark;
+      peer = other.peer;
+    } else if (other.inbound_mark == inbound_mark && other.peer.port == 0) {
+      peer = {};
+    }
+    outbound_limit = std::max(outbound_limit, other.outbound_limit);
+    serial_number = std::max(serial_number, other.serial_number);
+  }
   bool operator==(const LedgerRecord&) const = default;
 };
 
@@ -118,6 +138,10 @@ struct Acknowledgement {
 // Overwrites the first UpdateHeader::encoded_size bytes of payload.
 void write_update_header(const UpdateHeader& header, MutableByteSpan payload);
 void append_record(const LedgerRecord& record, Bytes& payload);
+// Writes record at the start of output, with its serial number only if has_serial_number. Returns
+// the size, or zero if output is too short.
+[[nodiscard]] std::size_t write_record(const LedgerRecord& record, bool has_serial_number,
+                                       MutableByteSpan output);
 // Replaces the contents of records. Returns nullopt if any part of payload is malformed.
 [[nodiscard]] std::optional<UpdateHeader> parse_update(ByteSpan payload,
                                                        std::vector<LedgerRecord>& records);

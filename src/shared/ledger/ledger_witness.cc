@@ -82,7 +82,14 @@ Expected<void, DropReason> LedgerWitness::handle_update(const NodeMessage& messa
   return {};
 }
 
-void LedgerWitness::apply_update(const UpdateHeader& header, WorkerLedger& ledger) const {
+LedgerWitness::Entry& LedgerWitness::open_entry(const LedgerRecord& record, WorkerLedger& ledger) {
+  const auto [iterator, is_new] = ledger.entries.try_emplace(
+      record.get_key(), Entry{{.tenure = record.tenure, .sa_id = record.sa_id}});
+  if (is_new && is_sa_entry(record.sa_id)) ++ledger.sa_count;
+  return iterator->second;
+}
+
+void LedgerWitness::apply_update(const UpdateHeader& header, WorkerLedger& ledger) {
   const Duration time = liveness_.get_observed_time();
   if (time - std::exchange(ledger.last_receive_time, time) >
       liveness_.get_timings().steady_max_gap) {
@@ -101,12 +108,21 @@ void LedgerWitness::apply_update(const UpdateHeader& header, WorkerLedger& ledge
   for (const LedgerRecord& record : parsed_records_) {
     prefetch_table_entry(ledger.entries, record.get_key());
   }
-  for (const LedgerRecord& record : parsed_records_) {
-    const auto [iterator, is_new] = ledger.entries.try_emplace(record.get_key());
-    if (is_new && is_sa_entry(record.sa_id)) ++ledger.sa_count;
-    Entry& entry = iterator->second;
-    entry.record.tenure = record.tenure;
-    entry.record.sa_id = record.sa_id;
+  // The lookups do not depend on each other, so their cache misses overlap.
+  found_entries_.resize(parsed_records_.size());
+  bool has_new_key = false;
+  for (std::size_t index = 0; index < parsed_records_.size(); ++index) {
+    const auto iterator = ledger.entries.find(parsed_records_[index].get_key());
+    if (iterator == ledger.entries.end()) [[unlikely]] {
+      has_new_key = true;
+      break;
+    }
+    found_entries_[index] = &iterator->second;
+    __builtin_prefetch(&iterator->second.round);
+  }
+  for (std::size_t index = 0; index < parsed_records_.size(); ++index) {
+    const LedgerRecord& record = parsed_records_[index];
+    Entry& entry = has_new_key ? open_entry(record, ledger) : *found_entries_[index];
     entry.record.merge_counters(record);
     entry.round = std::max(entry.round, header.round);
   }

@@ -97,7 +97,8 @@ class LedgerWitness {
   };
 
   [[nodiscard]] WorkerLedger* find_ledger(const WorkerId& worker);
-  void apply_update(const UpdateHeader& header, WorkerLedger& ledger) const;
+  [[nodiscard]] static Entry& open_entry(const LedgerRecord& record, WorkerLedger& ledger);
+  void apply_update(const UpdateHeader& header, WorkerLedger& ledger);
   void queue_acknowledgement(const NodeAddress& recipient, const Acknowledgement& acknowledgement);
 
   LivenessMonitor liveness_;
@@ -106,6 +107,7 @@ class LedgerWitness {
   std::set<OwnerId> sealed_owners_;
   std::vector<OwnerId> silent_owners_;
   std::vector<LedgerRecord> parsed_records_;
+  std::vector<Entry*> found_entries_;  // Of parsed_records_.
   std::vector<PendingAcknowledgement> pending_acknowledgements_;
 };
 

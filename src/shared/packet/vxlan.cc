@@ -1,27 +1,13 @@
 #include "shared/packet/vxlan.h"
 
 namespace ipsecgw {
-namespace {
-
-// The "I" flag. RFC 7348, section 5, has a receiver ignore all other flags and reserved fields.
-constexpr std::uint32_t valid_vni_flag = 0x0800'0000;
-constexpr std::size_t vni_offset = 4;
-constexpr std::size_t destination_mac_offset = 8;
-constexpr std::size_t source_mac_offset = 14;
-constexpr std::size_t ether_type_offset = 20;
-
-}  // namespace
-
 Expected<VxlanHeaders, DropReason> parse_vxlan_headers(ByteSpan datagram) {
-  if (datagram.size() < vxlan_headers_size ||
-      (read_big_endian<std::uint32_t>(datagram.data()) & valid_vni_flag) == 0) {
-    return make_unexpected(DropReason::malformed_vxlan);
-  }
+  if (!has_vxlan_headers(datagram)) return make_unexpected(DropReason::malformed_vxlan);
   return VxlanHeaders{
-      .vni = read_big_endian<std::uint32_t>(&datagram[vni_offset]) >> 8U,
-      .destination_mac = read_mac_address(&datagram[destination_mac_offset]),
-      .source_mac = read_mac_address(&datagram[source_mac_offset]),
-      .ether_type = EtherType{read_big_endian<std::uint16_t>(&datagram[ether_type_offset])}};
+      .vni = read_vni(datagram),
+      .destination_mac = read_mac_address(&datagram[vxlan_destination_mac_offset]),
+      .source_mac = read_mac_address(&datagram[vxlan_source_mac_offset]),
+      .ether_type = EtherType{read_big_endian<std::uint16_t>(&datagram[vxlan_ether_type_offset])}};
 }
 
 Expected<IpPacketInfo, DropReason> parse_routed_packet(const VxlanHeaders& headers,
@@ -38,9 +24,9 @@ Expected<IpPacketInfo, DropReason> parse_routed_packet(const VxlanHeaders& heade
 }
 
 void write_vxlan_headers(MutableByteSpan datagram, const VxlanHeaders& headers) {
-  write_big_endian(datagram.data(), valid_vni_flag);
-  write_big_endian(&datagram[vni_offset], headers.vni << 8U);
-  write_ethernet_header(&datagram[destination_mac_offset], headers.destination_mac,
+  write_big_endian(datagram.data(), vxlan_valid_vni_flag);
+  write_big_endian(&datagram[vxlan_vni_offset], headers.vni << 8U);
+  write_ethernet_header(&datagram[vxlan_destination_mac_offset], headers.destination_mac,
                         headers.source_mac, headers.ether_type);
 }
 

@@ -10,6 +10,13 @@ namespace ipsecgw {
 // The VXLAN header and the Ethernet header.
 inline constexpr std::size_t vxlan_headers_size = 22;
 
+// The "I" flag. RFC 7348, section 5, has a receiver ignore all other flags and reserved fields.
+inline constexpr std::uint32_t vxlan_valid_vni_flag = 0x0800'0000;
+inline constexpr std::size_t vxlan_vni_offset = 4;
+inline constexpr std::size_t vxlan_destination_mac_offset = 8;
+inline constexpr std::size_t vxlan_source_mac_offset = 14;
+inline constexpr std::size_t vxlan_ether_type_offset = 20;
+
 // RFC 7348, section 5, recommends a hash of the inner packet within the dynamic ports.
 inline constexpr std::uint16_t vxlan_source_port_prefix = 0xc000;
 
@@ -48,6 +55,22 @@ struct VxlanHeaders {
 
   bool operator==(const VxlanHeaders&) const = default;
 };
+
+[[nodiscard]] inline bool has_vxlan_headers(ByteSpan datagram) {
+  return datagram.size() >= vxlan_headers_size &&
+         (read_big_endian<std::uint32_t>(datagram.data()) & vxlan_valid_vni_flag) != 0;
+}
+// Requires has_vxlan_headers().
+[[nodiscard]] inline Vni read_vni(ByteSpan datagram) {
+  return read_big_endian<std::uint32_t>(&datagram[vxlan_vni_offset]) >> 8U;
+}
+// Whether parse_routed_packet() accepts the headers of datagram with a valid IPv4 packet.
+[[nodiscard]] inline bool has_routed_ipv4_frame(ByteSpan datagram) {
+  return has_vxlan_headers(datagram) &&
+         EtherType{read_big_endian<std::uint16_t>(&datagram[vxlan_ether_type_offset])} ==
+             EtherType::ipv4 &&
+         !is_group_address(MacAddress{{datagram[vxlan_destination_mac_offset]}});
+}
 
 // The inner packet is datagram.subspan(vxlan_headers_size). The only error is malformed_vxlan.
 [[nodiscard]] Expected<VxlanHeaders, DropReason> parse_vxlan_headers(ByteSpan datagram);

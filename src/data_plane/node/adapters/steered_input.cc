@@ -4,11 +4,13 @@
 #include <netinet/ip6.h>
 
 #include "data_plane/packet_io/direct/aggregate.h"
+#include "data_plane/packet_io/link/link_reader.h"
 #include "shared/packet/checksum.h"
 #include "shared/packet/copy_bytes.h"
 #include "shared/packet/icmp_error.h"
 #include "shared/packet/ip_forwarding.h"
 #include "shared/packet/offload.h"
+#include "shared/packet/plain_ipv4_packet.h"
 #include "shared/packet/prefetch.h"
 #include "shared/packet/tcp_header.h"
 #include "shared/packet/vxlan.h"
@@ -16,9 +18,14 @@
 namespace ipsecgw {
 namespace {
 
+// The headers of a steered VXLAN datagram with IPv4 and TCP inside span three cache lines at most.
+constexpr std::size_t header_line_count = 3;
+constexpr std::size_t header_prefetch_distance = 12;
+
 // A steering program passes on no fragment, option or extension header. The stated length is too
 // large in a TCP segment that was cut from an aggregate on the way.
-Expected<void, DropReason> remove_outer_headers(const SteeredPacket& steered, Packet& packet) {
+[[gnu::always_inline]] inline Expected<void, DropReason> remove_outer_headers(
+    const SteeredPacket& steered, Packet& packet) {
   const ByteSpan bytes = steered.ip_packet;
   const bool is_ipv4 = is_ipv4_packet(bytes);
   const std::size_t ip_header_size = is_ipv4 ? ipv4_header_size : ipv6_header_size;
@@ -36,9 +43,11 @@ Expected<void, DropReason> remove_outer_headers(const SteeredPacket& steered, Pa
   packet.tunnel_index = steered.tunnel_index;
   packet.network_uid = steered.network_uid;
   if (is_ipv4) {
-    packet.source.address = IpAddress::read_ipv4(&bytes[offsetof(iphdr, saddr)]);
+    // An assignment would copy a temporary object right after writing it.
+    new (&packet.source.address) IpAddress(IpAddress::read_ipv4(&bytes[offsetof(iphdr, saddr)]));
   } else {
-    packet.source.address = IpAddress::read_ipv6(&bytes[offsetof(ip6_hdr, ip6_src)]);
+    new (&packet.source.address)
+        IpAddress(IpAddress::read_ipv6(&bytes[offsetof(ip6_hdr, ip6_src)]));
   }
   packet.source.port =
       is_udp ? read_big_endian<std::uint16_t>(&bytes[ip_header_size]) : raw_esp_port;
@@ -48,15 +57,34 @@ Expected<void, DropReason> remove_outer_headers(const SteeredPacket& steered, Pa
   return {};
 }
 
+// vxlan follows its UDP header.
+bool has_checksum(ByteSpan vxlan) {
+  return read_big_endian<std::uint16_t>(vxlan.data() - udp_header_size + udp_checksum_offset) != 0;
+}
+
+// Returns false, and changes nothing, unless the VXLAN payload needs no other work.
+[[gnu::always_inline]] inline bool decapsulate_plain_packet(Packet& packet) {
+  if (!has_routed_ipv4_frame(packet.bytes) ||
+      can_change_inner_ecn(packet.outer_ds_field & ecn_mask)) [[unlikely]] {
+    return false;
+  }
+  const ByteSpan frame_payload = packet.bytes.subspan(vxlan_headers_size);
+  const auto plain = PlainIpv4Packet::parse(frame_payload);
+  if (!plain || plain->has_pending_offload()) [[unlikely]]
+    return false;
+  packet.vni = read_vni(packet.bytes);
+  packet.bytes = frame_payload.first(plain->get_size());
+  return true;
+}
+
 // Nothing else protects the VNI. ip_packet has passed remove_outer_headers(), which returned vxlan.
 // A checksum cannot be verified in a segment that was cut from an aggregate, or if its sender, on a
 // virtual link, has left it to a network card.
-bool has_invalid_checksum(ByteSpan ip_packet, ByteSpan vxlan) {
+[[gnu::noinline]] bool has_invalid_checksum(ByteSpan ip_packet, ByteSpan vxlan) {
   const auto payload_offset = static_cast<std::size_t>(vxlan.data() - ip_packet.data());
   const ByteSpan message =
       ip_packet.subspan(payload_offset - udp_header_size, udp_header_size + vxlan.size());
   const auto checksum = read_big_endian<std::uint16_t>(&message[udp_checksum_offset]);
-  if (checksum == 0) return false;
   const auto outer = parse_ip_packet(ip_packet);
   if (!outer) return false;
   const std::uint16_t pseudo_header_sum =
@@ -88,24 +116,40 @@ std::size_t get_tcp_packet_size(ByteSpan packet, const IpPacketInfo& info, std::
 
 }  // namespace
 
-std::span<Packet> SteeredInput::read_datagrams(std::span<const ReceivedDatagram> datagrams) {
+[[gnu::flatten]] std::span<Packet> SteeredInput::read_datagrams(
+    std::span<const ReceivedDatagram> datagrams) {
   packets_.clear();
   rewritten_packets_.clear_packets();
-  for (const ReceivedDatagram& datagram : datagrams) {
-    const auto steered = link_.read_steered_datagram(datagram);
-    if (!steered) {
+  LinkReader& reader = link_.get_reader();
+  const auto prefetch_headers = [datagrams](std::size_t index) {
+    if (index < datagrams.size())
+      prefetch_lines<header_line_count>(datagrams[index].payload.data());
+  };
+  for (std::size_t index = 0; index < header_prefetch_distance; ++index) prefetch_headers(index);
+  for (std::size_t index = 0; index < datagrams.size(); ++index) {
+    prefetch_headers(index + header_prefetch_distance);
+    const ReceivedDatagram& datagram = datagrams[index];
+    const auto steered = reader.read_steered_datagram(datagram);
+    if (!steered) [[unlikely]] {
       drops_.count_drop(steered.error(), count_packets({&datagram, 1}));
-    } else if (const Verdict verdict = remove_outer_headers(*steered, packets_.emplace_back());
-               !verdict) {
+      continue;
+    }
+    // GCC would clear a new element with `rep stos`, which takes longer than this copy.
+    Packet& packet = packets_.emplace_back(empty_packet_);
+    if (const Verdict verdict = remove_outer_headers(*steered, packet); !verdict) [[unlikely]] {
       drop_last_packet(verdict.error());
-    } else if (steered->segment_size != 0) {
+      continue;
+    }
+    if (steered->segment_size != 0) [[unlikely]] {
       split_last_packet(steered->segment_size);
-    } else if (steered->is_esp) {
-      packets_.back().buffer_handle = datagram.buffer_handle;
-    } else if (has_invalid_checksum(steered->ip_packet, packets_.back().bytes)) {
+      continue;
+    }
+    packet.buffer_handle = datagram.buffer_handle;
+    if (steered->is_esp) continue;
+    if (has_checksum(packet.bytes) && has_invalid_checksum(steered->ip_packet, packet.bytes))
+        [[unlikely]] {
       drop_last_packet(DropReason::invalid_checksum);
-    } else {
-      packets_.back().buffer_handle = datagram.buffer_handle;
+    } else if (!decapsulate_plain_packet(packet)) [[unlikely]] {
       decapsulate_last_packet(/*tcp_mss=*/0);
     }
   }
@@ -117,7 +161,7 @@ void SteeredInput::drop_last_packet(DropReason reason) {
   drops_.count_drop(reason);
 }
 
-void SteeredInput::split_last_packet(std::size_t segment_size) {
+[[gnu::noinline]] void SteeredInput::split_last_packet(std::size_t segment_size) {
   const Packet aggregate = packets_.back();
   if (!aggregate.is_esp && get_inner_headers_size(aggregate.bytes, segment_size) != 0) {
     return decapsulate_last_packet(/*tcp_mss=*/segment_size);
@@ -129,11 +173,13 @@ void SteeredInput::split_last_packet(std::size_t segment_size) {
   for (std::size_t offset = 0; offset < aggregate.bytes.size(); offset += segment_size) {
     packets_.emplace_back(aggregate).bytes =
         aggregate.bytes.subspan(offset, std::min(segment_size, aggregate.bytes.size() - offset));
-    if (!aggregate.is_esp) decapsulate_last_packet(/*tcp_mss=*/0);
+    if (!aggregate.is_esp && !decapsulate_plain_packet(packets_.back())) {
+      decapsulate_last_packet(/*tcp_mss=*/0);
+    }
   }
 }
 
-void SteeredInput::decapsulate_last_packet(std::size_t tcp_mss) {
+[[gnu::noinline]] void SteeredInput::decapsulate_last_packet(std::size_t tcp_mss) {
   Packet& packet = packets_.back();
   const auto headers = parse_vxlan_headers(packet.bytes);
   if (!headers) return drop_last_packet(headers.error());
@@ -142,7 +188,7 @@ void SteeredInput::decapsulate_last_packet(std::size_t tcp_mss) {
   if (!info) return drop_last_packet(info.error());
   packet.bytes = frame_payload.first(info->total_size);
   packet.vni = headers->vni;
-  if (!can_change_inner_ecn(packet.outer_ds_field) &&
+  if (!can_change_inner_ecn(packet.outer_ds_field & ecn_mask) &&
       detect_offload(packet.bytes, *info) == PendingOffload::none) {
     return;
   }

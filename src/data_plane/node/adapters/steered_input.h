@@ -31,6 +31,7 @@ class SteeredInput {
 
   LinkPort& link_;
   DropCounters& drops_;
+  Packet empty_packet_;
   std::vector<Packet> packets_;
   PacketBuffer<> rewritten_packets_;
 };

@@ -19,7 +19,8 @@ void FastDecryption::update_records(PacketVector entries) {
     if (newest_sa == nullptr || !records_.update_inbound_record(*newest_sa)) [[unlikely]]
       continue;
     const HostedTunnel& tunnel = *newest_sa->inbound_record.tunnel;
-    tunnel.prefetch_counters(tunnel.meters.inbound);
+    tunnel.prefetch_counters();
+    __builtin_prefetch(newest_sa->inbound_record.tenant);
     if (context_.frame_port == nullptr) tunnel.prefetch_state();
     newest_sa->prefetch_ledger_entry(context_.ledger);
   }
@@ -137,7 +138,7 @@ std::span<const FastDecryption::AdmittedPacket> FastDecryption::admit_packets(
   accounting_.charge_packet(tunnel, packet, bytes.size());
 }
 
-void FastDecryption::finish_run_packet(const AdmittedPacket& admitted) {
+[[gnu::noinline]] void FastDecryption::finish_run_packet(const AdmittedPacket& admitted) {
   const ByteSpan bytes = admitted.packet->bytes;
   const esp::Transform& transform = admitted.sa->get_inbound_transform();
   esp::AeadJob job;
@@ -148,8 +149,8 @@ void FastDecryption::finish_run_packet(const AdmittedPacket& admitted) {
   finish_packet(admitted, job);
 }
 
-void FastDecryption::finish_uncovered_packet(const AdmittedPacket& admitted,
-                                             MutableByteSpan plaintext) {
+[[gnu::noinline]] void FastDecryption::finish_uncovered_packet(const AdmittedPacket& admitted,
+                                                               MutableByteSpan plaintext) {
   HostedTunnel& tunnel = *admitted.sa->inbound_record.tunnel;
   const auto deliver_packet = [&](const esp::InnerPacket& inner,
                                   const DeliveryStage::Route& route) {
@@ -169,8 +170,9 @@ void FastDecryption::finish_uncovered_packet(const AdmittedPacket& admitted,
                             deliver_packet));
 }
 
-void FastDecryption::deliver_datagram(const AdmittedPacket& admitted,
-                                      const DeliveryStage::Route& route, MutableByteSpan packet) {
+[[gnu::noinline]] void FastDecryption::deliver_datagram(const AdmittedPacket& admitted,
+                                                        const DeliveryStage::Route& route,
+                                                        MutableByteSpan packet) {
   const HostedTunnel& tunnel = *admitted.sa->inbound_record.tunnel;
   if (admitted.memory == Memory::allocation) return delivery_.add_datagram(tunnel, route, packet);
   if (admitted.memory == Memory::own_buffer) {
@@ -179,7 +181,7 @@ void FastDecryption::deliver_datagram(const AdmittedPacket& admitted,
   delivery_.commit_packet(tunnel, route, packet.size());
 }
 
-void FastDecryption::decrypt_packets(std::span<const AdmittedPacket> packets) {
+[[gnu::flatten]] void FastDecryption::decrypt_packets(std::span<const AdmittedPacket> packets) {
   jobs_.decrypt_packets();
   for (const AdmittedPacket& admitted : packets) {
     if (admitted.memory != Memory::run) {

@@ -21,7 +21,8 @@ void FastEncryption::update_records(PacketVector entries) {
     if (newest_sa == nullptr || !records_.update_outbound_record(*newest_sa)) [[unlikely]]
       continue;
     const HostedTunnel& tunnel = *newest_sa->outbound_record.tunnel;
-    tunnel.prefetch_counters(tunnel.meters.outbound);
+    tunnel.prefetch_counters();
+    __builtin_prefetch(newest_sa->outbound_record.tenant);
     if (context_.frame_port == nullptr) tunnel.prefetch_state();
     __builtin_prefetch(std::to_address(packet->bytes.end()));  // For the trailer.
   }

@@ -59,10 +59,11 @@ void PacketPath::run_fast_path(std::span<Packet> packets) {
   std::size_t outbound_count = 0;
   // The direction is unpredictable, so this loop has no branch.
   for (Packet& packet : packets) {
+    const auto is_esp = static_cast<std::size_t>(packet.is_esp);
     packet.arrival_time = enforcer_.take_arrival_time();
     inbound[inbound_count].packet = outbound[outbound_count].packet = &packet;
-    inbound_count += packet.is_esp ? 1 : 0;
-    outbound_count += packet.is_esp ? 0 : 1;
+    inbound_count += is_esp;
+    outbound_count += 1 - is_esp;
   }
   fast_decryption_.process_packets(std::span(inbound).first(inbound_count), exceptions_);
   run_stages();

@@ -34,6 +34,7 @@ bool RecordCache::build_inbound_record(InstalledSa& sa) {
   const HostedTunnelSettings& settings = tunnel.settings;
   record.generation = generation_;
   record.network_uid = settings.network_uid;
+  record.tenant = tunnel.meters.tenant.get();
   record.sources = {};
   const TenantRoutes::Route* route = settings.routes.get_only_route();
   if (route == nullptr || !has_only_basic_rules(settings) || settings.routes.has_tunnel_routes()) {
@@ -59,6 +60,7 @@ bool RecordCache::build_outbound_record(InstalledSa& sa) {
   const HostedTunnelSettings& settings = tunnel.settings;
   record.generation = generation_;
   record.network_uid = settings.network_uid;
+  record.tenant = tunnel.meters.tenant.get();
   record.vni = settings.vni;
   record.only_vtep.reset();
   if (const auto* route = settings.routes.get_only_route()) {

@@ -10,11 +10,6 @@ namespace {
 // 64 KiB of TCP at the smallest MSS that Linux accepts by default.
 constexpr std::size_t max_part_count = 65'536 / 48 + 1;
 
-// Serial number arithmetic (RFC 1982).
-bool is_before(std::uint32_t counter, std::uint32_t other_counter) {
-  return static_cast<std::int32_t>(counter - other_counter) < 0;
-}
-
 }  // namespace
 
 DuplicateFilter::DuplicateFilter(std::uint32_t highest_counter) {
@@ -23,22 +18,9 @@ DuplicateFilter::DuplicateFilter(std::uint32_t highest_counter) {
   }
 }
 
-bool DuplicateFilter::accept_counter(std::uint32_t counter) {
-  if (blocks_.empty()) [[unlikely]] {
-    blocks_.resize(window_size / Block::size);
-    highest_counter_ = counter;
-  }
-  if (is_before(highest_counter_, counter)) highest_counter_ = counter;
-  Block& block = blocks_[counter % window_size / Block::size];
-  const std::uint32_t first_counter = counter / Block::size * Block::size;
-  if (block.first_counter != first_counter) {
-    if (block.seen_bits != 0 && is_before(first_counter, block.first_counter)) return false;
-    block = {first_counter};
-  }
-  const std::uint32_t bit = 1U << (counter % Block::size);
-  const bool is_new = (block.seen_bits & bit) == 0;
-  block.seen_bits |= bit;
-  return is_new;
+void DuplicateFilter::allocate_blocks(std::uint32_t first_counter) {
+  blocks_.resize(window_size / Block::size);
+  highest_counter_ = first_counter;
 }
 
 bool DuplicateFilter::accept_aggregate_part(std::uint32_t counter, ByteSpan packet) {

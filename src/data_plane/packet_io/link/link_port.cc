@@ -57,9 +57,6 @@ std::span<const ReceivedRecord> LinkPort::read_segments(
   return state_->reader.read_segments(datagrams);
 }
 
-Expected<SteeredPacket, DropReason> LinkPort::read_steered_datagram(
-    const ReceivedDatagram& datagram) {
-  return state_->reader.read_steered_datagram(datagram);
-}
+LinkReader& LinkPort::get_reader() { return state_->reader; }
 
 }  // namespace ipsecgw

@@ -10,6 +10,8 @@
 
 namespace ipsecgw {
 
+class LinkReader;
+
 [[nodiscard]] LinkMemberId make_link_member_id(const IncarnationId& frontend);
 [[nodiscard]] LinkMemberId make_link_member_id(const WorkerId& worker);
 
@@ -49,10 +51,8 @@ class LinkPort {
   // valid until the next call, and its payloads may alias those of datagrams.
   [[nodiscard]] std::span<const ReceivedRecord> read_segments(
       std::span<const ReceivedDatagram> datagrams);
-  // Accepts a datagram of a member's steering program on the same terms as a segment. The result
-  // aliases its payload.
-  [[nodiscard]] Expected<SteeredPacket, DropReason> read_steered_datagram(
-      const ReceivedDatagram& datagram);
+  // For steered datagrams, which are read one by one.
+  [[nodiscard]] LinkReader& get_reader();
 
  private:
   struct State;

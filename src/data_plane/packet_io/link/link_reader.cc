@@ -1,10 +1,9 @@
 #include "data_plane/packet_io/link/link_reader.h"
 
-#include "data_plane/packet_io/direct/aggregate.h"
-
 namespace ipsecgw {
 
 void LinkReader::add_member(LinkMemberId member, const Endpoint& endpoint) {
+  cached_link_ = nullptr;
   Link& link = links_[make_link_id(member, local_id_)];
   link.sender = member;
   link.endpoint = endpoint;
@@ -20,6 +19,7 @@ void LinkReader::remove_member(LinkMemberId member) {
   if (iterator == links_.end()) return;
   final_counters_[member] = {iterator->second.seen_counters.get_highest_number(),
                              iterator->second.steered_filter.get_highest_counter()};
+  cached_link_ = nullptr;
   links_.erase(iterator);
 }
 
@@ -33,34 +33,10 @@ std::span<const ReceivedRecord> LinkReader::read_segments(
   return records_;
 }
 
-LinkReader::Link* LinkReader::find_link(std::uint64_t link_id, const Endpoint& source) {
+void LinkReader::cache_link(std::uint64_t link_id) {
   const auto iterator = links_.find(link_id);
-  return iterator != links_.end() && iterator->second.endpoint == source ? &iterator->second
-                                                                         : nullptr;
-}
-
-Expected<SteeredPacket, DropReason> LinkReader::read_steered_datagram(
-    const ReceivedDatagram& datagram) {
-  const ByteSpan payload = datagram.payload;
-  if (!has_steered_header(payload)) return make_unexpected(DropReason::malformed_segment);
-  Link* link = find_link(read_big_endian<std::uint64_t>(&payload[offsetof(SteeredHeader, link_id)]),
-                         datagram.source);
-  if (link == nullptr) return make_unexpected(DropReason::unknown_link);
-  const auto counter = read_big_endian<std::uint32_t>(&payload[offsetof(SteeredHeader, counter)]);
-  const ByteSpan ip_packet = payload.subspan(sizeof(SteeredHeader));
-  const bool is_esp = payload[0] == steered_kind_esp;
-  const bool is_new = payload[0] == steered_kind_tenant_aggregate && datagram.segment_size == 0
-                          ? link->steered_filter.accept_aggregate_part(counter, ip_packet)
-                          : link->steered_filter.accept_counter(counter);
-  // ESP with a seen counter may be a further part of an aggregate. Its SA rejects duplicates.
-  if (!is_new && !is_esp) return make_unexpected(DropReason::duplicate_segment);
-  return SteeredPacket{
-      .sender = link->sender,
-      .is_esp = is_esp,
-      .tunnel_index = read_big_endian<std::uint32_t>(payload.data()) & max_tunnel_index,
-      .network_uid = read_big_endian<NetworkUid>(&payload[offsetof(SteeredHeader, network_uid)]),
-      .ip_packet = ip_packet,
-      .segment_size = datagram.segment_size};
+  cached_link_id_ = link_id;
+  cached_link_ = iterator != links_.end() ? &iterator->second : nullptr;
 }
 
 Expected<void, DropReason> LinkReader::read_segment(const ReceivedDatagram& datagram) {
