@@ -167,7 +167,7 @@ class InstalledSa {
     inbound_.prefetch_parameters();
   }
   void prefetch_outbound_record() const {
-    prefetch_lines<2>(&outbound_record);
+    prefetch_lines<3>(&outbound_record);
     __builtin_prefetch(&first_number_);
     __builtin_prefetch(&counters_);
     outbound_.prefetch_parameters();

@@ -43,14 +43,8 @@ void FrameTemplate::write_other_headers(MutableByteSpan payload, Fields fields) 
     write_big_endian(packet.data(), static_cast<std::uint16_t>(0x6000U | fields.ds_field << 4U));
     write_big_endian(&packet[offsetof(ip6_hdr, ip6_plen)],
                      static_cast<std::uint16_t>(packet.size() - ipv6_header_size));
-  } else if (fields.allows_fragmentation) {
-    const auto identification = static_cast<std::uint16_t>(++*packet_id_);
-    write_big_endian(&packet[offsetof(iphdr, id)], identification);
-    write_big_endian<std::uint16_t>(&packet[ipv4_fragment_field_offset], 0);
-    write_ipv4_fields(packet.data(), packet.size(), fields.ds_field, ipv4_sum_ + identification);
   } else {
-    write_ipv4_fields(packet.data(), packet.size(), fields.ds_field,
-                      ipv4_sum_ + ipv4_dont_fragment_flag);
+    write_ipv4_fields(packet.data(), packet.size(), fields);
   }
   if (source_port_ == raw_esp_port) return;
   const MutableByteSpan message = packet.last(udp_header_size + payload.size());

@@ -33,6 +33,9 @@ class FrameTemplate {
     return payload_size <= max_payload_size_;
   }
 
+  // Starts loading what a frame that allows fragmentation also needs.
+  void prefetch_packet_id() const { __builtin_prefetch(packet_id_); }
+
   // Requires can_carry(). Writes up to max_size bytes before payload, which is final, and sets
   // every member of frame but its buffer.
   [[gnu::always_inline]] void write_frame(MutableByteSpan payload, Fields fields,
@@ -40,15 +43,13 @@ class FrameTemplate {
     frame.data = payload.data() - size_;
     frame.size = static_cast<std::uint32_t>(size_ + payload.size());
     frame.interface_index = interface_index_;
-    if (size_ != ipv4_udp_size || fields.allows_fragmentation) [[unlikely]] {
+    if (size_ != ipv4_udp_size) [[unlikely]]
       return write_other_headers(payload, fields);
-    }
     // A UDP checksum is optional here (RFC 3948, section 2.1, and RFC 7348, section 5).
     std::uint8_t* message = payload.data() - udp_header_size;
     std::memcpy(payload.data() - ipv4_udp_size, bytes_.data(), ipv4_udp_size);
     write_ipv4_fields(message - ipv4_header_size,
-                      ipv4_header_size + udp_header_size + payload.size(), fields.ds_field,
-                      ipv4_sum_ + ipv4_dont_fragment_flag);
+                      ipv4_header_size + udp_header_size + payload.size(), fields);
     write_udp_fields(message, udp_header_size + payload.size(), fields);
   }
 
@@ -56,13 +57,15 @@ class FrameTemplate {
   static constexpr std::size_t ipv4_udp_size =
       ethernet_header_size + ipv4_header_size + udp_header_size;
 
-  // sum is that of the header's other words.
-  static void write_ipv4_fields(std::uint8_t* header, std::size_t total_size, std::uint8_t ds_field,
-                                std::uint32_t sum) {
-    header[offsetof(iphdr, tos)] = ds_field;
+  [[gnu::always_inline]] void write_ipv4_fields(std::uint8_t* header, std::size_t total_size,
+                                                Fields fields) const {
+    std::uint32_t id_and_flags = ipv4_dont_fragment_flag;
+    if (fields.allows_fragmentation) id_and_flags = ++*packet_id_ << 16U;
+    header[offsetof(iphdr, tos)] = fields.ds_field;
     write_big_endian(header + ipv4_total_length_offset, static_cast<std::uint16_t>(total_size));
-    write_big_endian(header + ipv4_checksum_offset,
-                     static_cast<std::uint16_t>(~fold_carries(sum + ds_field + total_size)));
+    write_big_endian(header + offsetof(iphdr, id), id_and_flags);
+    const std::uint64_t sum = total_size + ipv4_sum_ + fields.ds_field + id_and_flags;
+    write_big_endian(header + ipv4_checksum_offset, static_cast<std::uint16_t>(~fold_carries(sum)));
   }
   void write_udp_fields(std::uint8_t* header, std::size_t message_size, Fields fields) const {
     write_big_endian<std::uint16_t>(header, source_port_ | fields.source_port_bits);

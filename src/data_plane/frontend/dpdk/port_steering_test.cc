@@ -4,6 +4,7 @@
 
 #include "data_plane/dpdk/testing/memory_ports.h"
 #include "data_plane/packet_io/direct/aggregate.h"
+#include "data_plane/packet_io/link/link_reader.h"
 #include "data_plane/rate_control/overload_feedback.h"
 #include "data_plane/steering/testing/forwarder_fixture.h"
 #include "shared/capacity/capacity_model.h"
@@ -95,7 +96,8 @@ class PortSteeringTest : protected SteeringPorts, public ForwarderFixture {
       const std::size_t index = packet.destination_port - workers_[0].endpoint.port;
       const SteeredPacket steered =
           workers_.at(index)
-              .port.read_steered_datagram({packet.get_source(), {}, packet.get_payload()})
+              .port.get_reader()
+              .read_steered_datagram({packet.get_source(), {}, packet.get_payload()})
               .value();
       deliveries.push_back({index, steered.tunnel_index, steered.is_esp,
                             (packet.get_payload()[1] & steered_excess_flag) != 0,

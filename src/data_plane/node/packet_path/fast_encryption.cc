@@ -23,6 +23,7 @@ void FastEncryption::update_records(PacketVector entries) {
     const HostedTunnel& tunnel = *newest_sa->outbound_record.tunnel;
     tunnel.prefetch_counters();
     __builtin_prefetch(newest_sa->outbound_record.tenant);
+    newest_sa->outbound_record.frame_template.prefetch_packet_id();
     if (context_.frame_port == nullptr) tunnel.prefetch_state();
     __builtin_prefetch(std::to_address(packet->bytes.end()));  // For the trailer.
   }

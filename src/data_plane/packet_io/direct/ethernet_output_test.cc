@@ -264,10 +264,11 @@ TEST_P(EthernetOutputTest, SendsARunAsOnePacket) {
   EXPECT_THAT(transfer_payloads(header_, sizes), SizeIs(1));
 }
 
-TEST_P(EthernetOutputTest, ChecksumsADatagramThatARouterMayFragment) {
+TEST_P(EthernetOutputTest, ChecksumsEspThatARouterMayFragmentOnlyOverIpv6) {
   header_.allows_fragmentation = true;
-  EXPECT_THAT(transfer_payloads(header_, {1400}),
-              ElementsAre(Field(&CapturedPacket::udp_checksum, testing::Ne(0))));
+  const std::vector<CapturedPacket> packets = transfer_payloads(header_, {1400});
+  ASSERT_THAT(packets, SizeIs(1));
+  EXPECT_EQ(packets[0].udp_checksum == 0, is_ipv4());
 }
 
 TEST_P(EthernetOutputTest, SendsRawEsp) {

@@ -38,8 +38,8 @@ MutableByteSpan prepend_bytes(MutableByteSpan bytes, std::size_t size) {
 }
 
 // Over IPv4 a single datagram has no checksum, as RFC 3948, section 2.1, and RFC 7348, section 5,
-// recommend. One that is fragmented, here or by a router, has a checksum: workers share their
-// source address and can use the same ID, so a VTEP might join the fragments of two tenants.
+// recommend. Workers share their source address and can use the same ID, but the ICV of ESP detects
+// a wrong reassembly, and VXLAN has DF. A datagram that is fragmented here has a checksum.
 MutableByteSpan prepend_udp_header(const DatagramRun& run, bool is_fragmented) {
   if (!is_udp(run.header)) return run.payloads;
   const Endpoint& source = run.header.source;
@@ -49,9 +49,7 @@ MutableByteSpan prepend_udp_header(const DatagramRun& run, bool is_fragmented) {
   write_big_endian(&message[2], destination.port);
   write_big_endian(&message[4], static_cast<std::uint16_t>(message.size()));
   write_big_endian<std::uint16_t>(&message[udp_checksum_offset], 0);
-  const bool is_atomic =
-      !is_fragmented && !run.header.allows_fragmentation;  // RFC 6864, section 4.
-  if (run.datagram_count == 1 && source.address.is_ipv4() && is_atomic) return message;
+  if (run.datagram_count == 1 && source.address.is_ipv4() && !is_fragmented) return message;
   const std::uint16_t pseudo_header_sum =
       sum_pseudo_header(source.address, destination.address, ip_protocol_udp, message.size());
   if (run.datagram_count == 1) {
