@@ -24,9 +24,6 @@ RUN_TIMEOUT_SECONDS = 180
 SILENT_FAULTS = ("chaos", "elect", "impair", "partition", "pause", "slow_disk", "starve")
 # The known issue that makes each of these small scenarios fail. `pytest --runxfail` runs them.
 EXPECTED_FAILURES = {
-    "controller_outage": "a failover needs a controller and the store",
-    "controller_outage_witnesses": "replacing a witness needs a controller and the store",
-    "slow_store": "a failover waits for the store",
     "store_outage": "rekeys and failovers need the store",
 }
 GROUP = "groups: [{name: a, count: 8, committed_rate: 2M, traffic: {packet_rate: 400}}]\n"

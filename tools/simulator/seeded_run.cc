@@ -9,6 +9,7 @@
 #include "simulator/prefix_run.h"
 #include "simulator/site_faults.h"
 #include "simulator/store_rollbacks.h"
+#include "simulator/takeover_runs.h"
 #include "simulator/tenant_rate_run.h"
 #include "simulator/witness_loss_run.h"
 #include "simulator/workload.h"
@@ -46,7 +47,7 @@ void inject_overlapping_faults(Simulation& simulation) {
   simulation.run_for(sampler.sample_duration(300ms));
   {
     const FaultInjector injector(simulation.cluster);
-    // Some runs outlast the 9 s after which the scheduler gives up on a seal quorum.
+    // Some runs outlast the 9 s after which a worker gives up a claim.
     simulation.run_for(sampler.sample_bool(0.03) ? 15s : sampler.sample_log_uniform(2s, 6s));
   }
   workload.finish_operations();
@@ -188,6 +189,11 @@ RunResult run_seed(std::uint64_t seed, bool is_verbose) {
     return run_with_witness_losses(options);
   }
   if (seed % 32 == 11) return run_with_zone_loss(seed, is_verbose);
+  if (seed % 16 == 13) {
+    ClusterOptions options = sample_cluster_options(seed, /*is_redundant=*/true);
+    options.is_verbose = is_verbose;
+    return run_with_takeover(options);
+  }
   if (seed % 16 == 2) return run_with_site_fault(seed, is_verbose);
   if (seed % 16 == 10) return run_with_outside_link_fault(seed, is_verbose);
   if (seed % 16 == 7) return run_with_prefix_changes(seed, is_verbose);

@@ -98,6 +98,19 @@ Expected<Change> AssignmentPlanner::move_tunnel(TunnelIndex index, const std::st
 Expected<Change> AssignmentPlanner::evacuate_tunnel(TunnelIndex index, CapacityCheck check) {
   const TunnelReservation original = reservations_.extract_tunnel(index);
   const PoolNode* node = pool_.find_node(original.worker.owner);
+  if (check == CapacityCheck::enforce_without_reserve) {
+    TunnelReservation tunnel = original;
+    if (node == nullptr || !accepts_tunnels(*node)) {
+      const Expected<WorkerId> worker = policy_.select_worker(tunnel, accepts_tunnels, check);
+      if (!worker) {
+        reservations_.insert_tunnel(index, original);
+        return make_unexpected(worker.error());
+      }
+      set_worker(tunnel, *worker);
+    }
+    repair_fallback(tunnel);
+    return reassign_tunnel(index, std::move(tunnel));
+  }
   auto evacuated = node != nullptr && accepts_tunnels(*node)
                        ? replace_fallback(original)
                        : place_tunnel(original, accepts_tunnels, check);

@@ -53,6 +53,37 @@ class FrontendDirectoryTest : public testing::Test {
   FrontendDirectory directory_{link_, frontend_failure_timeout};
 };
 
+TEST_F(FrontendDirectoryTest, EvictedFrontendIsNoEgressButMaySendForAWhile) {
+  add_frontends(2);
+  const LinkMemberId evicted = make_link_member_id(IncarnationId{0, 2});
+
+  EXPECT_EQ(add_frontends(1).links.size(), 1U);
+  directory_.write_probe_response(evicted);
+  link_.flush_segments();
+
+  EXPECT_TRUE(output_.take_datagrams().empty());
+  EXPECT_TRUE(link_.has_member(evicted));
+  count_probes(LivenessTimings(frontend_failure_timeout).retention_time);
+  EXPECT_FALSE(link_.has_member(evicted));
+}
+
+TEST_F(FrontendDirectoryTest, NewFrontendStaysUntilSomeTimeAfterTheNextDirective) {
+  const UsableFrontends& frontends = add_frontends(1);
+  proto::FrontendRecord record;
+  record.set_name("restarted");
+  *record.mutable_incarnation() = to_proto(IncarnationId{0, 9});
+  *record.mutable_link_endpoint() = to_proto(Endpoint{*IpAddress::parse("127.0.0.1"), 9});
+
+  directory_.add_new_frontend(record, time_);
+  count_probes(40s);
+  EXPECT_EQ(frontends.links.size(), 2U);
+
+  add_frontends(1);
+  EXPECT_EQ(frontends.links.size(), 2U);
+  count_probes(LivenessTimings(frontend_failure_timeout).reconnection_timeout);
+  EXPECT_EQ(frontends.links.size(), 1U);
+}
+
 TEST_F(FrontendDirectoryTest, ProbesFewFrontendsFourTimesPerTimeout) {
   add_frontends(2);
   EXPECT_EQ(count_probes(10 * frontend_failure_timeout), 40);

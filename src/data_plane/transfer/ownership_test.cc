@@ -21,6 +21,19 @@ TEST(OwnershipTest, StartsEachEpochOnce) {
   EXPECT_EQ(ownership.get_phase(), OwnershipPhase::collecting);
 }
 
+TEST(OwnershipTest, TakeoverYieldsToItsOwnEpochUntilItIsConfirmed) {
+  Ownership ownership;
+  ASSERT_TRUE(ownership.start_acquire(5, /*is_takeover=*/true));
+  EXPECT_TRUE(ownership.can_release(5));
+  EXPECT_FALSE(Ownership(ownership).discard(4));
+  EXPECT_TRUE(Ownership(ownership).discard(5));
+
+  ownership.confirm_takeover();
+
+  EXPECT_FALSE(ownership.can_release(5));
+  EXPECT_FALSE(ownership.discard(5));
+}
+
 TEST(OwnershipTest, ReleaseAbandonsCollectionAndRaisesTheFence) {
   Ownership ownership = make_collecting(5);
   EXPECT_FALSE(ownership.can_release(5));
