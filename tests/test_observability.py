@@ -45,7 +45,7 @@ def test_metrics_follow_the_conventions_and_name_no_tunnel(cluster: Cluster) -> 
         _, page = fetch_page(process, "/metrics")
         subprocess.run(["promtool", "check", "metrics"], check=True, text=True, input=page)
         for value in re.findall('="(.*?)"', page):
-            assert re.fullmatch("[a-z_]+|0|node-1", value) and value not in ("office", "prod")
+            assert re.fullmatch(r"[a-z_]+|0|node-\d", value) and value not in ("office", "prod")
 
 
 def test_processes_stay_healthy_while_they_are_not_ready(new_cluster: Cluster) -> None:
