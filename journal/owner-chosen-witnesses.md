@@ -61,3 +61,7 @@ the ledger are gone: the scheduler now frees only the ledgers of deleted owners,
 |---|---|---|
 | `witness_replacement.pml`: two changes, retirements, and the search from the first set | 5,944,870 | 5 |
 | `witness_quorum.pml`, now with three claimants | 1,054,449 | 7 |
+
+The simulator catches two mutants of these rules, `silent_witness_kept` and `no_tie_breaker`. Six more survived 40 to 155 seeds each, so they are not in its set. A claimant that ignores named sets, and a scheduler
+that ignores the witnesses' reports, are probably masked by the pre-vote, which carries the sets too. The other four need races that its faults rarely produce: a set left without a commit,
+an acknowledgement without the sets, a late retirement, and a split resolved from two votes.

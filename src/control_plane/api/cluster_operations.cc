@@ -25,7 +25,8 @@ FieldSpec make_node_spec() {
   return make_schema_spec(
       "Node", {{"name", text, "The name of the process"},
                {"state", text, "joining, active, draining, drained, unresponsive or failed"},
-               {"failure_domain", text, "Its machine or rack"},
+               {"failure_domain", text, "Its zone, rack or machine"},
+               {"rack", text, "Its rack if its failure domain is a zone, and otherwise empty"},
                make_version_spec(),
                {"worker_count", integer, "Packet threads"},
                {"witness_count", integer, "Nodes and controllers that hold its counters"},
@@ -61,7 +62,7 @@ FieldSpec make_cluster_spec() {
            {name, make_version_spec(), {"shard_count", integer, "Shards that it runs"}}),
        make_object_spec("frontends", "Live front ends", list,
                         {name,
-                         {"failure_domain", text, "Its machine or rack"},
+                         {"failure_domain", text, "Its zone, rack or machine"},
                          make_version_spec(),
                          {"group", text, "Its front-end group"}}),
        make_object_spec("frontend_groups", "Front ends that share addresses", list,

@@ -228,6 +228,7 @@ Json ClusterReporter::describe_node(const NodeSummary& summary) const {
   return {{"name", node.name()},
           {"state", get_state(summary)},
           {"failure_domain", node.failure_domain()},
+          {"rack", node.rack()},
           {"version", describe_version(liveness_, get_incarnation(record))},
           {"worker_count", node.workers_size()},
           {"witness_count", record.witness_set().witnesses_size()},
