@@ -33,12 +33,12 @@ class GuestOffice:
     """One tunnel, whose device is a guest that a cloud host pings 20 times a second."""
 
     def __init__(self, site: NamespaceSite, number: int, device_type: type[KernelDevice],
-                 **tunnel_options: object) -> None:
+                 subnet: str = "", **tunnel_options: object) -> None:
         name = device_type.__name__.lower()
         self.tunnel_name = f"acme/{name}"
         self.traffic = PingTraffic(site, f"ping-{name}")
         self._site = site
-        self._host, self._subnet = f"10.1.0.{number}0", f"198.18.{number}"
+        self._host, self._subnet = f"10.1.0.{number}0", subnet or f"198.18.{number}"
         self._tap = f"tap{number}"
         self._guest = Guest(site.office, self._tap, site.directory / f"{name}.log", site.resources)
         site.office.configure_interface(self._tap, f"{self._subnet}.1")
@@ -77,6 +77,19 @@ class GuestOffice:
                    f"{self.tunnel_name} has a second child SA", GUEST_TIMEOUT_SECONDS)
         self._site.cluster.run_json(update_command, child_lifetime="5s")
         self._device.start_rekey("ike")
+
+    def reauthenticate_from_gateway(self) -> None:
+        """Return once a handshake of the gateway has replaced the device's."""
+        def has_gateway_handshake() -> bool:
+            events = self._site.cluster.run_json(f"tunnel events {self.tunnel_name}")["events"]
+            count = sum(event["count"] for event in events if event["kind"] == "ike_sa_established")
+            return count > 1 and self._read_history().count_requests(Exchange.IKE_AUTH, True) > 0
+
+        self._site.cluster.run_json(f"tunnel update {self.tunnel_name}", reauth_lifetime="10s",
+                                    peer_address=f"{self._subnet}.2")
+        wait_until(has_gateway_handshake, "the device has accepted the gateway's handshake",
+                   GUEST_TIMEOUT_SECONDS)
+        self.traffic.wait_for_replies()
 
     def wait_for_rekey(self, initiator: str, sa_kind: str) -> None:
         wait_until(lambda: (initiator, sa_kind) in self._read_history().list_completed_rekeys(),
@@ -160,3 +173,18 @@ def test_each_peer_lasts_through_rekeys_moves_and_a_node_kill(tmp_path: Path, da
         for office in offices:
             office.check_path_mtu_discovery()
             office.check_promises(timing)
+
+
+@pytest.mark.one_data_path
+@pytest.mark.parametrize("device_type", [Libreswan, OpenIked])
+def test_peer_without_rfc_9370_answers_an_offer_with_ml_kem(
+        tmp_path: Path, data_path: str, device_type: type[KernelDevice]) -> None:
+    with contextlib.ExitStack() as resources:
+        site = NamespaceSite(tmp_path, resources, data_path, raw_esp="on")
+        site.office.run_commands("sysctl net.ipv4.ip_forward=1")
+        site.gateway.run_commands(f"ip route add 203.0.113.0/24 via {DEVICE_ADDRESS}")
+        options = {"esp_ciphers": "aes256"} if device_type is OpenIked else {}
+        office = GuestOffice(site, 1, device_type, "203.0.113", peer_id="office.example", **options)
+        office.connect_tunnel()
+
+        office.reauthenticate_from_gateway()
