@@ -28,7 +28,8 @@ mustache::data to_mustache_data(const nlohmann::ordered_json& value) {
   if (value.is_boolean()) return {value.get<bool>()};
   if (value.is_number()) return {value.dump()};
   if (value.is_string()) {
-    return value == "" ? mustache::data(false) : mustache::data(value.get<std::string>());
+    const auto& text = value.get_ref<const std::string&>();
+    return text.empty() ? mustache::data(false) : mustache::data(text);
   }
   mustache::data data(value.is_array() ? mustache::data::type::list : mustache::data::type::object);
   for (const auto& [key, element] : value.items()) {

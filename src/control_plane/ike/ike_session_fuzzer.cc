@@ -74,7 +74,8 @@ class SessionDriver : public ike::SessionPair {
         if (host.output_queue.empty()) break;
         replace_plaintext(host.output_queue.front().payload, plaintext);
         deliver_from(host);
-        if (!gateway.half_open_sas.empty() && gateway.half_open_sas.back().awaits_intermediate())
+        if (!gateway.half_open_sas.empty() &&
+            gateway.half_open_sas.back().get_intermediate_response().empty())
           sa_init_keys_ = gateway.half_open_sas.back().get_keys();
         break;
       case Operation::drop:
