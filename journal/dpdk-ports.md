@@ -40,7 +40,7 @@ The front end runs `steering_function.h` on its one packet thread, on a mirror o
 An end marker then follows the packets in the same transmit queue, and needs no fence. Several threads would need the BPF program's fence and tables with concurrent readers.
 
 On af_packet, sending a packet costs far more than dropping it, and a flood of excess packets overflowed the front end's own ring: committed tunnels got 12%.
-So a front end that cannot empty its rings drops excess packets.
+So a front end that cannot empty its rings drops excess packets. The next run gave 50%. Both ran on an overloaded machine, and were invalid, so the gain is not established.
 
 ### Frames from before the start
 
