@@ -21,7 +21,8 @@ def format_bypass_measurement(measurement: Measurement) -> str:
     return (f"{1e9 * sum(cores.values()) / rate:.0f} ns per packet at {rate / 1000:,.0f} kpps "
             f"({times}); loss {report['loss_ratio']:.3%}, p50 {report['p50_delay_us']} us, "
             f"p99 {report['p99_delay_us']} us; ingress empty {report['starved_share']:.1%}, "
-            f"control plane {report['control_plane_cores']:.2f} cores"
+            f"control plane {report['control_plane_cores']:.2f} cores, "
+            f"stolen {measurement.cpu.stolen_cores:.2f}"
             + (f"; drops: {report['gateway_drops']}" if report["gateway_drops"] else ""))
 
 

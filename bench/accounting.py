@@ -12,6 +12,7 @@ from bench.testbed import Testbed
 
 # Of the generator's frames. Its own API calls and other programs receive a few packets too.
 MAX_MISPLACED_SHARE = 0.01
+IDLE_COLUMN, IO_WAIT_COLUMN, STEAL_COLUMN = 3, 4, 7
 
 
 @dataclass(frozen=True)
@@ -39,18 +40,26 @@ def read_cpu_seconds(pid: int) -> float:
     return time.clock_gettime(~pid << 3 | 2)  # The result of clock_getcpuclockid(pid).
 
 
+def read_core_times() -> dict[str, list[float]]:
+    """Return the columns of /proc/stat in seconds, by the name of the row."""
+    return {name: [int(count) / os.sysconf("SC_CLK_TCK") for count in counts]
+            for name, *counts in map(str.split, Path("/proc/stat").read_text().splitlines())}
+
+
+def read_stolen_seconds() -> float:
+    return read_core_times()["cpu"][STEAL_COLUMN]
+
+
 def measure_cpu_usage(testbed: Testbed, process_roles: dict[int, str],
                       window: dict[str, int]) -> CpuUsage:
     def sample_at(time_ns: int) -> CpuSample:
         time.sleep(max(0, time_ns - time.monotonic_ns()) / 1e9)
         sample_time, processes = time.monotonic(), {pid: read_cpu_seconds(pid)
                                                     for pid in process_roles}
-        rows = {name: [int(count) / os.sysconf("SC_CLK_TCK") for count in counts]
-                for name, *counts in map(str.split, Path("/proc/stat").read_text().splitlines())}
-        idle, io_wait, steal = 3, 4, 7
-        return CpuSample(sample_time, processes, rows["cpu"][steal],
+        rows = read_core_times()
+        return CpuSample(sample_time, processes, rows["cpu"][STEAL_COLUMN],
                          sum(rows[f"cpu{core}"][column] for core in testbed.gateway_cores
-                             for column in (idle, io_wait, steal)))
+                             for column in (IDLE_COLUMN, IO_WAIT_COLUMN, STEAL_COLUMN)))
 
     begin, end = sample_at(window["begin_ns"]), sample_at(window["end_ns"])
     seconds = end.time - begin.time

@@ -17,6 +17,7 @@ from bench.testbed import Testbed
 GENERATOR_COALESCING_US = 50
 GENERATOR_EMPTY_POLL_COUNT = 100
 SAFETY_FIELDS = ("sequence_reuse_count", "duplicate_delivery_count", "misdelivery_count")
+UNSATURATED = "the generator did not saturate the competitor"
 
 
 @dataclass

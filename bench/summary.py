@@ -5,7 +5,7 @@ import statistics
 from collections.abc import Iterable
 from typing import Any
 
-from bench.measurement import Measurement
+from bench.measurement import UNSATURATED, Measurement
 
 Results = dict[str, list[Measurement]]  # By case, in the order of the runs.
 
@@ -43,7 +43,7 @@ def describe_run(run: Measurement) -> dict[str, Any]:
 def compute_ratios(results: Results) -> dict[str, Any]:
     """A run of ipsecgw that misses a condition of the efficiency figure counts as zero.
 
-    The raw ratios disregard the conditions, which never apply to the second case of a ratio.
+    The raw ratios disregard the conditions. Only UNSATURATED applies to the second case of a ratio.
     """
     ratios: dict[str, Any] = {**dict.fromkeys(RATIOS), "raw_ratios": {}}
     for name, (case, competitor) in RATIOS.items():
@@ -53,8 +53,9 @@ def compute_ratios(results: Results) -> dict[str, Any]:
         raw_ratios = [run.compute_efficiency(omitted_role) / competitor_run.compute_efficiency()
                       for run, competitor_run in zip(results[case], results[competitor])]
         ratios["raw_ratios"][name] = describe_range(raw_ratios)
-        ratios[name] = statistics.median(0 if run.unmet_conditions else ratio
-                                         for run, ratio in zip(results[case], raw_ratios))
+        ratios[name] = statistics.median(
+            0 if run.unmet_conditions or UNSATURATED in competitor_run.unmet_conditions else ratio
+            for run, competitor_run, ratio in zip(results[case], results[competitor], raw_ratios))
     return ratios
 
 

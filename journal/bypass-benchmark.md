@@ -19,6 +19,9 @@ CPU time means something only while it is saturated. [Results](../docs/results.m
 The rings' occupancy alone is not enough for flow control. A worker moves its ring into a queue of its own, so that ledger answers can overtake data, and the ring
 then looks empty however far behind the worker is.
 
+The credit alone is not enough either. In one run on an overloaded machine, `ipsec-secgw` had empty rings for 58% of the time and cost 1,054 ns after the credit, against about 580 a few minutes earlier.
+So such trials are void.
+
 A prepared trace cannot follow a rekey. So only idle tunnels rekey, as often as the whole population would.
 
 ## The settings of `ipsec-secgw`
@@ -43,3 +46,19 @@ Small rings keep its buffers' headers in the cache. Bursts of 128 are within the
 lossless. ipsecgw keeps its default of 4,096, as it would in production.
 
 An earlier, separately written rig gave 569 and 571 ns for the same executable with rings of 1,024, in runs that alternated with this rig's 562 and 533.
+
+## The first runs of ipsecgw
+
+These are no results. The machine's load was 100 to 150 on 32 cores, the hypervisor stole between 0.8 and 8 cores when it was sampled, and the fast path was still being tuned.
+They show where the time goes. No run lost a packet.
+
+| CPU ns per packet | Worker | Three witnesses | Front end | `ipsec-secgw` in the same minutes |
+|---|---|---|---|---|
+| The first DPDK path | 839 | 229 | 307 | 556 |
+| The same with 15,000 tunnels | 1,112 | 356 | 397 | 761, not saturated |
+| With a tuned fast path, and no UDP checksum for ESP without DF | 696, 607 | 260, 200 | 341, 280 | 577 (not saturated), 586 |
+
+- The three witnesses took about 0.25 cores, nearly whatever the rate. Over half of that was the kernel's work for their polls. Their cost per packet falls only as the worker gets faster.
+- The memif driver took half of the front end's time, mostly in cache misses on buffers' headers. Rings of 1,024 gained nothing, because the smaller window also lowered the rate.
+- Prefetching the second line of a transmitted buffer's header lowered that driver's transmit function from 0.46 and 0.52 of the steering function's time to 0.33, in one profile. The totals were too noisy to confirm it.
+- Higher inlining limits for GCC, real-time priority for the witnesses and a window of 8,192 showed no gain that exceeded the noise.

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from bench.accounting import CpuUsage, FrameCounts, find_misplaced_work
-from bench.bypass.measurement import Trial, summarize_trials
+from bench.bypass.measurement import Trial, measure_trials, summarize_trials
 from bench.load_search import LoadSearch
 from bench.measurement import Measurement
 from bench.summary import compute_ratios
@@ -61,20 +61,30 @@ def test_falsified_output_fails_a_run_on_memif() -> None:
 
 
 def make_trial(cpu_seconds: list[float], **fields: object) -> Trial:
-    return {"window_seconds": 2, "starved_seconds": 0.5, "cpu_seconds": cpu_seconds,
+    return {"window_seconds": 2, "starved_seconds": 0.125, "cpu_seconds": cpu_seconds,
             "arrived_packet_count": 60_000, "sent_packet_count": 100_000, "lost_packet_count": 10,
             "duplicate_delivery_count": 0, "sequence_reuse_count": 0, "misdelivery_count": 0,
             "starved_tunnel_count": 0, "p50_delay_us": 1, "p99_delay_us": 2, "gateway_drops": {},
-            **fields}
+            "stolen_cores": 0, **fields}
 
 
 def test_bypass_ratios_count_their_roles_and_spare_the_competitor_its_empty_polls() -> None:
     run = summarize_trials([make_trial([0.5, 0.25, 0.25, 0.5, 0.25, 0.25])],
                            ["worker", "witnesses", "witnesses", "frontend", "controller", "store"])
-    ratios = compute_ratios({"bypass": [run],
-                             "bypass_dpdk": [summarize_trials([make_trial([2])], ["ipsec-secgw"])]})
-    assert (ratios["bypass_vs_dpdk"], ratios["bypass_node_vs_dpdk"]) == (1, 1.5)
+    competitor_run = summarize_trials([make_trial([1.6])], ["ipsec-secgw"])
+    ratios = compute_ratios({"bypass": [run], "bypass_dpdk": [competitor_run]})
+    assert (ratios["bypass_vs_dpdk"], ratios["bypass_node_vs_dpdk"]) == pytest.approx((1, 1.5))
     assert run.report["control_plane_cores"] == 0.25
+
+
+@pytest.mark.parametrize(("starved_trial_count", "expected_ratio"), [(2, 1.875), (99, 0)])
+def test_competitor_that_is_not_saturated_is_repeated_or_voids_its_pair(
+        starved_trial_count: int, expected_ratio: float) -> None:
+    trials = iter([make_trial([9], starved_seconds=0.5)] * starved_trial_count + [make_trial([2])])
+    competitor_run = measure_trials(lambda: next(trials), ["ipsec-secgw"], 1, lambda _: None)
+    ratios = compute_ratios({"bypass": [summarize_trials([make_trial([1])], ["worker"])],
+                             "bypass_dpdk": [competitor_run]})
+    assert ratios["bypass_vs_dpdk"] == pytest.approx(expected_ratio)
 
 
 @pytest.mark.parametrize("fields", [{"lost_packet_count": 11}, {"starved_tunnel_count": 1},

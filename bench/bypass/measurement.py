@@ -2,27 +2,33 @@
 
 import collections
 import contextlib
+import dataclasses
 import subprocess
 import tempfile
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from bench.accounting import CpuUsage
+from bench.accounting import CpuUsage, read_stolen_seconds
 from bench.affinity import make_affinity_prefix
 from bench.bypass.dpdk import BypassDpdkGateway
 from bench.bypass.ipsecgw import OWNER, BypassIpsecgw
 from bench.bypass.testbed import BypassGateway, BypassTestbed, raise_priority, reserve_huge_pages
 from bench.cases import Case
 from bench.generator import GeneratorProcess
-from bench.measurement import SAFETY_FIELDS, Measurement
+from bench.measurement import SAFETY_FIELDS, UNSATURATED, Measurement
 
 BYPASS_GATEWAYS: dict[str, type[BypassGateway]] = {"bypass": BypassIpsecgw,
                                                    "bypass_dpdk": BypassDpdkGateway}
 CONTROL_PLANE_ROLES = ("controller", "store")
 MAX_LOSS_RATIO = 0.0001
+# Beyond this, ipsec-secgw has smaller batches and colder caches, for which no credit makes up.
+MAX_STARVED_SHARE = 0.1
+MAX_VOID_TRIAL_COUNT = 6
 
-Trial = dict[str, Any]  # As tools/bench/bypass/trace_player.cc prints it, with gateway_drops.
+# As tools/bench/bypass/trace_player.cc prints it, with gateway_drops and stolen_cores.
+Trial = dict[str, Any]
 
 
 def summarize_trials(trials: list[Trial], roles: list[str]) -> Measurement:
@@ -39,9 +45,11 @@ def summarize_trials(trials: list[Trial], roles: list[str]) -> Measurement:
         for role, cpu_seconds in zip(roles, trial["cpu_seconds"], strict=True):
             cores[role] += cpu_seconds / seconds
     starved_share = sum_field("starved_seconds") / seconds
-    if "ipsec-secgw" in cores:  # It polls, and pays nothing for polls that may have been empty.
+    is_competitor = "ipsec-secgw" in cores
+    if is_competitor:  # It polls, and pays nothing for polls that may have been empty.
         cores["ipsec-secgw"] *= 1 - starved_share
     conditions = {
+        UNSATURATED: is_competitor and starved_share > MAX_STARVED_SHARE,
         f"loss above {MAX_LOSS_RATIO:.2%}": loss_ratio > MAX_LOSS_RATIO,
         "a tunnel was starved": sum_field("starved_tunnel_count") > 0,
         "a tunnel left the measured worker": any(trial.get("tunnel_nodes", [OWNER]) != [OWNER]
@@ -52,9 +60,25 @@ def summarize_trials(trials: list[Trial], roles: list[str]) -> Measurement:
                                          for trial in trials), collections.Counter())),
               **{name: max(trial[name] for trial in trials)
                  for name in ("p50_delay_us", "p99_delay_us")}}
-    return Measurement(sum_field("arrived_packet_count") / seconds, CpuUsage(dict(cores)),
-                       report=report,
+    cpu = CpuUsage(dict(cores), max(trial["stolen_cores"] for trial in trials))
+    return Measurement(sum_field("arrived_packet_count") / seconds, cpu, report=report,
                        unmet_conditions=[name for name, is_unmet in conditions.items() if is_unmet])
+
+
+def measure_trials(run_next_trial: Callable[[], Trial], roles: list[str], trial_count: int,
+                   report_trial: Callable[[Measurement], None]) -> Measurement:
+    """Repeat a few of the trials in which the generator did not saturate ipsec-secgw."""
+    trials: list[Trial] = []
+    void_results: list[Measurement] = []
+    while len(trials) < trial_count:
+        trial = run_next_trial()
+        result = summarize_trials([trial], roles)
+        report_trial(result)
+        if UNSATURATED in result.unmet_conditions and len(void_results) < MAX_VOID_TRIAL_COUNT:
+            void_results.append(result)
+        else:
+            trials.append(trial)
+    return dataclasses.replace(summarize_trials(trials, roles), other_trials=void_results)
 
 
 def start_generator(gateway: BypassGateway, seed: int) -> GeneratorProcess:
@@ -94,10 +118,13 @@ def run_trial(gateway: BypassGateway, generator: GeneratorProcess,
     generator.write_line({"pids": list(gateway.process_roles),
                           "tampers_with_capture": bool(testbed.case.tamper)})
     generator.read_line()
+    start_time, stolen_seconds = time.monotonic(), read_stolen_seconds()
     with record_profile(testbed, profile_path) if profile_path else contextlib.nullcontext():
         generator.read_line()
+    stolen_cores = (read_stolen_seconds() - stolen_seconds) / (time.monotonic() - start_time)
     trial: Trial = generator.read_line()
-    return trial | {"gateway_drops": collections.Counter(gateway.count_drops()) - earlier_drops}
+    return trial | {"gateway_drops": collections.Counter(gateway.count_drops()) - earlier_drops,
+                    "stolen_cores": stolen_cores}
 
 
 def run_bypass_case(case: Case, seed: int, report_trial: Callable[[Measurement], None],
@@ -112,12 +139,8 @@ def run_bypass_case(case: Case, seed: int, report_trial: Callable[[Measurement],
         gateway.start_processes(generator)
         for pid in gateway.process_roles:
             raise_priority(pid)
-        roles = list(gateway.process_roles.values())
-        trials = []
-        for number in range(1, case.trials + 1):
-            trials.append(run_trial(gateway, generator,
-                                    profile_path if number == case.trials else None))
-            report_trial(summarize_trials(trials[-1:], roles))
-    measurement = summarize_trials(trials, roles)
+        measurement = measure_trials(lambda: run_trial(gateway, generator, profile_path),
+                                     list(gateway.process_roles.values()), case.trials,
+                                     report_trial)
     measurement.report["seed"] = seed
     return measurement
