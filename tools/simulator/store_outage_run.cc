@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include "control_plane/scheduler/testing/admin_requests.h"
 #include "shared/common/proto_conversion.h"
 #include "simulator/availability_monitor.h"
 #include "simulator/faults.h"
@@ -24,6 +25,7 @@ class StoreOutageRun {
     const AvailabilityMonitor monitor(cluster_, simulation_.fleet);
     // The controllers have divided the shards, and excuse no silence.
     simulation_.run_for(5s + sampler_.sample_duration(1s));
+    if (sampler_.sample_bool(0.3)) hide_move();
     const TimePoint end_time = cluster_.loop.get_time() + duration_;
     const std::vector<Task> store_faults = stop_store();
     inject_faults();
@@ -53,6 +55,39 @@ class StoreOutageRun {
       simulation_.fleet.create_tunnel(options);
     }
     simulation_.wait_for_convergence();
+  }
+
+  // A controller moves a tunnel, and dies before the store or another controller hears of that. The
+  // assignment is then as before, so only the nodes know where the tunnel is.
+  void hide_move() {
+    const ClusterState& state = cluster_.store.get_state();
+    const QualifiedName name = TunnelFleet::get_tunnel_name(1);
+    const TunnelIndex index = state.get_tunnels_by_name().at(name);
+    Process* holder = cluster_.find_shard_holder(get_shard_index(index));
+    ControllerProcess* scheduler = cluster_.find_scheduler();
+    if (holder == scheduler) return;
+    const auto move_tunnel = [&](const Process* node) {
+      proto::AdminRequest request = make_move_tunnel(name, node->get_name());
+      *request.mutable_request_id() = to_proto(RequestId::generate(sampler_));
+      scheduler->get_program()->get_controller()->get_admin_client().submit_request(
+          std::move(request), [](const auto& /*outcome*/) {});
+    };
+    const Process* source = cluster_.find_node(state.placements.find_record(index)->worker());
+    const Task end_store_fault =
+        cluster_.store.add_fault({.clients = {holder->get_address()}, .unknown_ratio = 1});
+    const Task end_link_fault = cluster_.network.add_fault(
+        {.sources = {holder->get_address()},
+         .destinations = collect_addresses(list_processes(cluster_.controllers)),
+         .loss_ratio = 1});
+    move_tunnel(cluster_.find_node(state.placements.find_record(index)->standby()));
+    simulation_.run_for(100ms);
+    const Task restart = crash_processes(cluster_, {holder});
+    move_tunnel(source);
+    end_store_fault();
+    end_link_fault();
+    simulation_.run_for(checker::outage_limit);
+    restart();
+    simulation_.run_for(2 * checker::outage_limit);
   }
 
   // Each controller loses the store at another time, so their mirrors may differ.

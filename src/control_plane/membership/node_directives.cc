@@ -159,8 +159,14 @@ void NodeDirectives::send_directive(const IncarnationId& recipient, const OwnerI
   for (const auto& [incarnation, entry] : context_.state.frontends.get_entries()) {
     *directive.add_frontends() = entry.record;
   }
+  // A new scheduler has no report yet of a front end that has carried traffic through an outage.
+  std::map<IncarnationId, proto::FrontendRecord> joining = context_.state.provisional_frontends;
   for (const proto::FrontendStatus* status : list_joining_frontends()) {
-    *directive.add_frontends() = status->frontend();
+    joining[to_incarnation_id(status->frontend().incarnation())] = status->frontend();
+  }
+  for (const auto& [incarnation, record] : joining) {
+    if (context_.state.frontends.find_entry(incarnation) == nullptr)
+      *directive.add_frontends() = record;
   }
   for (const OwnerId& obsolete_owner : find_obsolete_owners(recipient)) {
     *directive.add_obsolete_owners() = to_proto(obsolete_owner);
