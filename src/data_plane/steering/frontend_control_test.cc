@@ -394,5 +394,34 @@ TEST_F(FrontendControlTest, UpdateCarriesOneLargeNetworkAndAlsoTunnels) {
   EXPECT_EQ(max_network_count, 1);
 }
 
+TEST_F(FrontendControlTest, PublisherWithAnOlderMirrorSendsPlacementsAndRevivesNoTunnel) {
+  put_tunnel(1, /*worker_index=*/0);
+  put_tunnel(2, /*worker_index=*/0);
+  ASSERT_TRUE(wait_for_table(1s));
+  const IncarnationId first_publisher = publisher_;
+  for (const auto& [id, controller] : controllers_) {
+    controller->store.set_watch_stalled(id != first_publisher);
+    controller->context.is_store_reachable = false;
+  }
+  delete_tunnel(2);
+  ASSERT_TRUE(wait_for_table(1s));
+  controllers_.erase(first_publisher);
+
+  for (const auto& [id, controller] : controllers_) {
+    for (const TunnelIndex index : {1, 2}) {
+      proto::PlacementRecord placement = *controller->state.placements.find_record(index);
+      placement.set_epoch(last_epoch_ + 1);
+      placement.mutable_worker()->set_index(1);
+      controller->state.placements.apply_unstored(index, placement);
+    }
+  }
+  expected_workers_[1] = 1;
+  EXPECT_TRUE(wait_for_table(2s));
+
+  for (const auto& [id, controller] : controllers_) controller->store.set_watch_stalled(false);
+  put_tunnel(3, /*worker_index=*/0);
+  EXPECT_TRUE(wait_for_table(1s));
+}
+
 }  // namespace
 }  // namespace ipsecgw
