@@ -191,20 +191,31 @@ class StoreOutageRun {
   void check_store_return(const std::vector<Task>& store_faults) {
     // Every packet that a fault has lost is counted by then.
     simulation_.run_for(checker::loss_timeout + 1s);
-    const Placements placements = list_placements(get_mirror());
+    Placements placements = list_placements(get_mirror());
     const std::uint64_t loss_count = count_losses();
+    // The scheduler may return a tunnel to its failure domain, as it does after any failover.
+    const Subscription subscription = cluster_.store.get_state().assignments.add_listener(
+        [&](TunnelIndex index, const auto* previous, const auto* current) {
+          if (!previous->record.original_domain().empty() &&
+              current->record.original_domain().empty()) {
+            placements.erase(index);
+          }
+        });
     cluster_.trace.print_event("fault: the store returns");
     for (const Task& end_fault : store_faults) {
       end_fault();
       simulation_.run_for(sampler_.sample_duration(500ms));
     }
-    simulation_.run_for(checker::loss_timeout + 3s);
-    if (list_placements(cluster_.store.get_state()) != placements) {
-      cluster_.trace.report_violation("convergence", "the store lacks the outage's placements");
+    constexpr Duration poll_interval = 100ms;
+    for (Duration time{}; time < checker::loss_timeout + 3s; time += poll_interval) {
+      simulation_.run_for(poll_interval);
+      if (count_losses() == loss_count) continue;
+      return cluster_.trace.report_violation("P4",
+                                             "a packet of {:g} s ago was lost without a fault",
+                                             to_seconds(checker::loss_timeout));
     }
-    if (count_losses() != loss_count) {
-      cluster_.trace.report_violation("P4", "the store's return lost {} packets",
-                                      count_losses() - loss_count);
+    if (!std::ranges::includes(list_placements(cluster_.store.get_state()), placements)) {
+      cluster_.trace.report_violation("convergence", "the store lacks the outage's placements");
     }
   }
 
@@ -239,6 +250,8 @@ RunResult run_with_store_outage(ClusterOptions options, Duration duration) {
   options.frontend_count = 2;
   options.node_count = outage_node_count;
   options.domain_count = std::min<std::size_t>(options.domain_count, 4);
+  // A witness drops deleted SAs at a checkpoint, and convergence needs one between two rekeys.
+  if (duration < 1h) options.node.ledger.checkpoint_delay = 20ms;
   return StoreOutageRun(options, duration).run();
 }
 

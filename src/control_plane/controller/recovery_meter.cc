@@ -83,6 +83,8 @@ void RecoveryMeter::handle_placement_change(TunnelIndex index,
         (current.epoch() > previous.epoch() &&
          !state_.is_owner_active(to_owner_id(previous.worker().owner())))) {
       record_step("activated");
+    } else if (!previous.is_active() && !previous.predecessors().empty()) {
+      move_end_times_[index] = loop_.get_wall_time();
     }
   } else if (is_failover(current)) {
     record_step("acquired");
@@ -98,9 +100,16 @@ void RecoveryMeter::handle_session_change(TunnelIndex index,
     return absl::c_none_of(previous->record.child_sas(),
                            [&](const auto& other) { return other.sa_id() == child.sa_id(); });
   };
+  const auto move_end = move_end_times_.extract(index);
   if (previous != nullptr && current != nullptr &&
       absl::c_any_of(current->record.child_sas(), is_new) &&
       !absl::c_all_of(current->record.child_sas(), is_new)) {
+    // A record that is proposed during a move is committed only once the target is active.
+    if (move_end &&
+        WallTime(current->record.write_unix_milliseconds() * 1ms) <= move_end.mapped()) {
+      ++overlapping_rekey_count_;
+      return;
+    }
     rekeying_tunnels_.insert(index);
     count_overlap(index);
   } else {

@@ -52,7 +52,8 @@ class RecoveryMeter {
   IncarnationId evicted_node_;
   StepTimes step_times_;
   std::map<std::string, std::uint64_t> eviction_counts_;
-  std::set<TunnelIndex> rekeying_tunnels_;  // Whose rekey is not yet counted.
+  std::set<TunnelIndex> rekeying_tunnels_;          // Whose rekey is not yet counted.
+  std::map<TunnelIndex, WallTime> move_end_times_;  // Until the tunnel's session next changes.
   std::uint64_t overlapping_rekey_count_ = 0;
   std::vector<Subscription> subscriptions_;
 };
