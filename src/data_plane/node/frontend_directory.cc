@@ -38,6 +38,11 @@ FrontendDirectory::FrontendDirectory(LinkPort& link, Duration failure_timeout,
 
 void FrontendDirectory::set_frontends(const proto::NodeDirective& directive,
                                       TimePoint current_time) {
+  // The node repeats its last directive at each change of witnesses, which decides nothing new.
+  std::pair<Revision, std::vector<IncarnationId>> decision(directive.revision(), {});
+  for (const proto::FrontendRecord& record : directive.frontends())
+    decision.second.push_back(to_incarnation_id(record.incarnation()));
+  if (std::exchange(last_decision_, decision) == decision) return;
   for (auto& [member, frontend] : frontends_) {
     const Duration delay = frontend.is_new ? timings_.reconnection_timeout : 0s;
     frontend.membership_end_time = std::min(frontend.membership_end_time, current_time + delay);

@@ -133,6 +133,7 @@ class FrontendDirectory {
   std::uint64_t busy_packet_count_ = 0;  // The packet_count from which probe_time_ applies.
   int awaited_response_count_ = 0;       // From responsive front ends.
   std::map<LinkMemberId, Frontend> frontends_;
+  std::pair<Revision, std::vector<IncarnationId>> last_decision_;  // Of the last directive.
   std::map<std::string, UsableFrontends> monitored_groups_;
   GroupNames responsive_groups_;
   std::uint32_t version_ = 0;
