@@ -42,6 +42,9 @@ It found three holes in the first design:
 
 The model's first version checked nothing after a loop over a hidden variable, which Spin takes for a visited state. A surviving mutant showed that.
 
+A wrong guess was that a new controller always gets the inventories before it learns of a failure. After an outage, the front ends report dead nodes at once. With two nodes and then all controllers
+dead in turn, restarted controllers failed 5 of 60 running tunnels over from their stored placements, and lost their sessions. Failovers now wait for the first audit.
+
 ## Who runs a shard
 
 Heartbeats carry a table of 256 pairs of a term and a holder, merged by maximum. The [rules for takeovers and handovers](controller-leases.md) stay.

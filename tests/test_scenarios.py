@@ -22,10 +22,6 @@ SMALL_SCENARIOS = sorted(TESTS_DIRECTORY.glob("scenarios/*.yaml"))
 LARGE_SCENARIOS = sorted(TESTS_DIRECTORY.parent.glob("scenarios/*.yaml"))
 RUN_TIMEOUT_SECONDS = 180
 SILENT_FAULTS = ("chaos", "elect", "impair", "partition", "pause", "slow_disk", "starve")
-# The known issue that makes each of these small scenarios fail. `pytest --runxfail` runs them.
-EXPECTED_FAILURES = {
-    "store_outage": "rekeys and failovers need the store",
-}
 GROUP = "groups: [{name: a, count: 8, committed_rate: 2M, traffic: {packet_rate: 400}}]\n"
 
 INTERFACE_FIELDS = """
@@ -152,8 +148,6 @@ def list_scenario_marks(path: Path) -> list[pytest.MarkDecorator]:
         marks.append(pytest.mark.exclusive)
     elif any(event["action"] in SILENT_FAULTS for event in scenario["events"]):
         marks.append(pytest.mark.failure_detection)
-    if path.stem in EXPECTED_FAILURES:
-        marks.append(pytest.mark.xfail(reason=EXPECTED_FAILURES[path.stem], run=False))
     return marks
 
 
@@ -176,8 +170,6 @@ def test_small_scenario_passes(load_tool: LoadTool, path: Path, data_path: str,
 
 @pytest.mark.parametrize("path", LARGE_SCENARIOS, ids=[path.stem for path in LARGE_SCENARIOS])
 def test_large_scenario_is_valid_with_any_line_ending(load_tool: LoadTool, path: Path) -> None:
-    if path.stem == "zone_loss" and path.stem in EXPECTED_FAILURES:
-        pytest.xfail(EXPECTED_FAILURES[path.stem])
     expected = load_tool.run_command("run", path, "--dry-run")
     windows_path = load_tool.write_scenario("\ufeff" + path.read_text().replace("\n", "\r\n"))
     assert "tunnels" in expected

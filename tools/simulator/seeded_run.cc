@@ -8,6 +8,7 @@
 #include "simulator/outside_link_faults.h"
 #include "simulator/prefix_run.h"
 #include "simulator/site_faults.h"
+#include "simulator/store_outage_run.h"
 #include "simulator/store_rollbacks.h"
 #include "simulator/takeover_runs.h"
 #include "simulator/tenant_rate_run.h"
@@ -176,6 +177,11 @@ RunResult run_seed(std::uint64_t seed, bool is_verbose) {
     ClusterOptions options = sample_cluster_options(seed, /*is_redundant=*/true);
     options.is_verbose = is_verbose;
     return run_with_lost_network(options);
+  }
+  if (seed % 64 == 53) {
+    ClusterOptions options = sample_cluster_options(seed, /*is_redundant=*/true);
+    options.is_verbose = is_verbose;
+    return run_with_store_outage(options, /*duration=*/20s);
   }
   if (seed % 64 == 19) {
     ClusterOptions options = sample_cluster_options(seed, /*is_redundant=*/true);

@@ -70,6 +70,7 @@ Controller::Controller(ControllerContext& context, const RoleOptions& options,
                           shard_host_.schedule_unconverged_tunnels();
                         }),
       admin_client_(context, pool_options, options.failure_timeout) {
+  shard_host_.start_first_audit();
   context.transport.set_message_handler(
       scope_.bind_callback(std::bind_front(&MessageBacklog::handle_message, &backlog_)));
 }

@@ -37,12 +37,33 @@ void InventoryAuditor::handle_node_status(const IncarnationId& node,
   if (audit.difference != difference) {
     audit = {.difference = difference, .request_time = current_time + min_request_interval};
   }
-  if (difference == 0 || current_time < audit.request_time) return;
+  if (difference == 0) return handle_inventory(owner);
+  const bool is_awaited = first_audit_deadline_ && !audited_owners_.contains(owner);
+  if (current_time < audit.request_time && !is_awaited) return;
   audit.request_time = current_time + audit.interval;
   audit.interval = std::min(2 * audit.interval, max_request_interval);
   proto::ControlMessage message;
   message.mutable_tunnel_commands()->set_requests_inventory(true);
   context_.transport.send_message(node, std::move(message));
+}
+
+void InventoryAuditor::handle_inventory(const OwnerId& owner) {
+  if (!poll_first_audit()) audited_owners_.insert(owner);
+}
+
+bool InventoryAuditor::poll_first_audit() {
+  if (!first_audit_deadline_) return true;
+  const auto is_awaited = [this](const auto& entry) {
+    return entry.second.record.state() == proto::OWNER_STATE_ACTIVE &&
+           !audited_owners_.contains(entry.first);
+  };
+  if (context_.loop.get_time() < *first_audit_deadline_ &&
+      std::ranges::any_of(context_.state.nodes.get_entries(), is_awaited)) {
+    return false;
+  }
+  first_audit_deadline_.reset();
+  audited_owners_.clear();
+  return true;
 }
 
 void InventoryAuditor::repeat_requests() {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <set>
 
 #include "control_plane/store/controller_context.h"
 
@@ -14,6 +16,8 @@ class InventoryAuditor {
   // A difference must stay the same for this long. Those of moves and failovers end sooner.
   static constexpr Duration min_request_interval = 1s;
   static constexpr Duration max_request_interval = 1min;
+  // For the nodes to connect to a new controller. A dead one is evicted meanwhile.
+  static constexpr Duration first_audit_timeout = 3s;
 
   // context must outlive this object.
   explicit InventoryAuditor(ControllerContext& context);
@@ -21,6 +25,14 @@ class InventoryAuditor {
   void handle_node_status(const IncarnationId& node, const proto::NodeStatus& status);
   // Makes each node that differs repeat its inventory, of which a new shard has seen nothing.
   void repeat_requests();
+  void handle_inventory(const OwnerId& owner);
+
+  // A controller that starts may have loaded placements from before a store outage.
+  void start_first_audit() {
+    first_audit_deadline_ = context_.loop.get_time() + first_audit_timeout;
+  }
+  // Returns false from then until every active owner's tenures are known, or the timeout.
+  [[nodiscard]] bool poll_first_audit();
 
  private:
   struct Audit {
@@ -32,6 +44,8 @@ class InventoryAuditor {
   ControllerContext& context_;
   std::map<OwnerId, std::uint64_t> expected_digests_;  // Without zeros.
   std::map<OwnerId, Audit> audits_;                    // Of the active owners that have reported.
+  std::optional<TimePoint> first_audit_deadline_;
+  std::set<OwnerId> audited_owners_;  // During the first audit.
   std::vector<Subscription> subscriptions_;
 };
 

@@ -54,6 +54,8 @@ std::optional<proto::PlacementRecord> revise_placement(const TunnelRecords& reco
   const proto::PlacementRecord* placement = records.placement;
   if (placement != nullptr && tenure.epoch == placement->epoch()) {
     if (tenure.worker == to_worker_id(placement->worker())) return std::nullopt;
+    // The owner had another standby than the mirror names.
+    if (records.implied_acquire && tenure.lineage != 0) return adopt_tenure(records, tenure);
     return resolve_conflict(records, tenure);
   }
   if (records.state.nodes.find_record(tenure.worker.owner) != nullptr) {

@@ -79,6 +79,7 @@ class ShardHost::Implementation {
     for (const TunnelIndex index : unconverged_tunnels_) schedule_tunnel(index);
   }
 
+  void start_first_audit() { auditor_.start_first_audit(); }
   ShardServices& get_services() { return services_; }
 
   void handle_message(const Member& sender, const proto::ControlMessage& message) {
@@ -199,6 +200,12 @@ class ShardHost::Implementation {
     }
     outdated_standbys_.erase(index);
     if (!tunnel) return no_deadline;
+    // A failover from an old placement would start a lineage, and displace the tenure that runs.
+    const proto::PlacementRecord* placement = state_.placements.find_record(index);
+    if (placement != nullptr && !state_.is_owner_active(to_owner_id(placement->worker().owner())) &&
+        !auditor_.poll_first_audit()) {
+      return tunnel->context.current_time + standby_answer_timeout;
+    }
     const TimePoint deadline = tunnel->lifecycle.reconcile_records(tunnel->context);
     if (tunnel->lifecycle.get_standby().is_copy_outdated()) outdated_standbys_.insert(index);
     return deadline;
@@ -218,12 +225,19 @@ class ShardHost::Implementation {
   void handle_inventory(const proto::NodeInventory& inventory) {
     absl::flat_hash_set<std::pair<TunnelIndex, Epoch>> tenures;
     for (const proto::TunnelStatus& status : inventory.tenures()) {
-      if (!find_shard(status.tunnel_index())) continue;
+      const std::optional<TunnelRecords> records =
+          TunnelRecords::find(state_, status.tunnel_index());
+      const bool is_held = find_shard(status.tunnel_index()).has_value();
+      // Any controller adopts, so that a shard which starts later has the placement already.
+      if (records && (status.epoch() > records->get_epoch() || records->implied_acquire ||
+                      (is_held && !status.is_takeover()))) {
+        follow_status(*records, status);
+      }
+      if (!is_held) continue;
       tenures.emplace(status.tunnel_index(), status.epoch());
       discard_if_obsolete(services_, status);
-      if (const auto tunnel = find_tunnel(status.tunnel_index()))
-        follow_status(tunnel->context, status);
     }
+    auditor_.handle_inventory(to_owner_id(inventory.owner()));
     // The answer to a query says how far the worker has gone on.
     const OwnerId owner = to_owner_id(inventory.owner());
     if (!state_.is_owner_active(owner)) return;
@@ -234,21 +248,21 @@ class ShardHost::Implementation {
     }
   }
 
-  void follow_status(const TunnelContext& context, const proto::TunnelStatus& status) {
+  void follow_status(const TunnelRecords& records, const proto::TunnelStatus& status) {
     const WorkerId worker = to_worker_id(status.worker());
     // A takeover that has inherited nothing counts only if the placement asks for it.
-    if (status.tunnel_uid() == context.tunnel.record.uid() &&
+    if (status.tunnel_uid() == records.tunnel.record.uid() &&
         state_.is_owner_active(worker.owner) &&
         (!status.is_takeover() || status.phase() == proto::TUNNEL_PHASE_ACTIVE)) {
-      follow_tenure(context, {worker, status.epoch(), status.lineage()});
+      follow_tenure(records, {worker, status.epoch(), status.lineage()});
     }
   }
 
-  void follow_tenure(const TunnelContext& context, const ReportedTenure& tenure) {
-    if (services_.placements.is_publishing(context.index)) return;
-    if (std::optional<proto::PlacementRecord> placement = revise_placement(context, tenure)) {
+  void follow_tenure(const TunnelRecords& records, const ReportedTenure& tenure) {
+    if (services_.placements.is_publishing(records.index)) return;
+    if (std::optional<proto::PlacementRecord> placement = revise_placement(records, tenure)) {
       services_.telemetry.count_acquire("repair");
-      services_.placements.publish_record(context.index, std::move(*placement));
+      services_.placements.publish_record(records.index, std::move(*placement));
     }
   }
 
@@ -422,6 +436,8 @@ void ShardHost::start_shard(ShardIndex shard_index) { implementation_->start_sha
 void ShardHost::stop_shard(ShardIndex shard_index) { implementation_->stop_shard(shard_index); }
 
 void ShardHost::schedule_unconverged_tunnels() { implementation_->schedule_unconverged_tunnels(); }
+
+void ShardHost::start_first_audit() { implementation_->start_first_audit(); }
 
 void ShardHost::set_peers(const std::set<IncarnationId>& peers) {
   implementation_->get_services().placements.set_peers(peers);

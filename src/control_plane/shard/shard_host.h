@@ -23,6 +23,8 @@ class ShardHost {
   ShardHost(ControllerContext& context, AdminSubmitter submit_request);
   ~ShardHost();
 
+  // Defers failovers until the nodes have said what they run. See InventoryAuditor.
+  void start_first_audit();
   // Resumes every tunnel of the shard from its records. Another controller may run it too.
   void start_shard(ShardIndex shard_index);
   // Does nothing unless the shard is running.

@@ -256,6 +256,33 @@ TEST_F(TunnelPlacementTest, SuccessorAdoptsAMoveThatWasNeverStored) {
   EXPECT_TRUE(is_active_on(1, 0) && have_same_child(1, peer));
 }
 
+TEST_F(TunnelPlacementTest, NewControllerFailsNothingOverBeforeTheNodesHaveReported) {
+  const TestPeer& peer = connect_tunnel(1);
+  const TenureId lineage = get_placement().lineage();
+  set_store_reachable(0, false);
+  controllers[0]->state.placements.apply_unstored(
+      1, TunnelRecords::find(state, 1)->create_acquire(get_worker(2)));
+  loop.run_for(1s);
+  const Epoch epoch = nodes[2].tunnels[1].command.epoch();
+  controllers[0].reset();
+  fail_node(0);
+  fail_node(1);
+  assign_tunnel(1, 2, 1);
+  nodes[2].received_messages.clear();
+  ingress_controller = add_controller();
+  controllers[1]->host->start_first_audit();
+  grant_shards(1);
+  loop.run_for(1s);
+  EXPECT_TRUE(nodes[2].received_messages.empty());
+
+  nodes[2].broadcast_inventory(get_worker(2).owner);
+  loop.run_for(1s);
+
+  EXPECT_EQ(get_placement().epoch(), epoch);
+  EXPECT_EQ(get_placement().lineage(), lineage);
+  EXPECT_TRUE(is_active_on(1, 2) && have_same_child(1, peer));
+}
+
 TEST_F(TunnelPlacementTest, StartsANewEpochIfTheWorkerHasDiscardedTheTunnel) {
   create_tunnels(1);
   const Epoch fence = get_placement().epoch() + 10;

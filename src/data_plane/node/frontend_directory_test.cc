@@ -16,6 +16,7 @@ class FrontendDirectoryTest : public testing::Test {
  protected:
   const UsableFrontends& add_frontends(std::uint16_t count) {
     proto::NodeDirective directive;
+    directive.set_revision(revision_);
     for (std::uint16_t port = 1; port <= count; ++port) {
       proto::FrontendRecord& record = *directive.add_frontends();
       *record.mutable_incarnation() = to_proto(IncarnationId{0, port});
@@ -26,6 +27,8 @@ class FrontendDirectoryTest : public testing::Test {
     count_probes(frontend_failure_timeout);
     return frontends;
   }
+
+  Revision revision_ = 1;
 
   // Returns the number of probes that the first front end receives in duration.
   int count_probes(Duration duration, std::uint64_t packets_per_millisecond = 0) {
@@ -75,9 +78,11 @@ TEST_F(FrontendDirectoryTest, NewFrontendStaysUntilSomeTimeAfterTheNextDirective
   *record.mutable_link_endpoint() = to_proto(Endpoint{*IpAddress::parse("127.0.0.1"), 9});
 
   directory_.add_new_frontend(record, time_);
+  add_frontends(1);  // The node repeats the directive when its witnesses change.
   count_probes(40s);
   EXPECT_EQ(frontends.links.size(), 2U);
 
+  ++revision_;
   add_frontends(1);
   EXPECT_EQ(frontends.links.size(), 2U);
   count_probes(LivenessTimings(frontend_failure_timeout).reconnection_timeout);

@@ -14,8 +14,12 @@ void TenureInventory::apply_status(const proto::TunnelStatus& status) {
     digest_ ^= make_tenure_id(worker, index, previous->second.epoch);
     tenures_.erase(previous);
   }
-  if (status.phase() > proto::TUNNEL_PHASE_ACTIVE || status.is_takeover()) return;
-  tenures_[{index, worker.index}] = {status.tunnel_uid(), status.epoch(), status.lineage()};
+  if (status.phase() > proto::TUNNEL_PHASE_ACTIVE ||
+      (status.is_takeover() && status.phase() != proto::TUNNEL_PHASE_ACTIVE)) {
+    return;
+  }
+  tenures_[{index, worker.index}] = {status.tunnel_uid(), status.epoch(), status.lineage(),
+                                     status.is_takeover()};
   digest_ ^= make_tenure_id(worker, index, status.epoch());
 }
 
@@ -31,6 +35,7 @@ proto::NodeInventory TenureInventory::list_tenures(const OwnerId& owner) const {
     status.set_phase(tenure.lineage != 0 ? proto::TUNNEL_PHASE_ACTIVE
                                          : proto::TUNNEL_PHASE_ACQUIRING);
     status.set_lineage(tenure.lineage);
+    status.set_is_takeover(tenure.is_takeover);
   }
   return inventory;
 }

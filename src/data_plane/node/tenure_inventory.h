@@ -7,8 +7,8 @@
 
 namespace ipsecgw {
 
-// The tenures that the workers of one owner are acquiring or running, by their own reports. An
-// unconfirmed takeover is left out, because its worker keeps reporting it.
+// The tenures that the workers of one owner are acquiring or running, by their own reports. A
+// takeover counts only once it is active.
 class TenureInventory {
  public:
   // Takes each worker's statuses in their order.
@@ -23,6 +23,7 @@ class TenureInventory {
     std::uint64_t tunnel_uid = 0;
     Epoch epoch = 0;
     TenureId lineage = 0;  // Zero until it is active.
+    bool is_takeover = false;
   };
 
   absl::btree_map<std::pair<TunnelIndex, WorkerIndex>, Tenure> tenures_;
