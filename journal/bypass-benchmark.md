@@ -50,7 +50,7 @@ An earlier, separately written rig gave 569 and 571 ns for the same executable w
 ## The first runs of ipsecgw
 
 These are no results. The machine's load was 100 to 150 on 32 cores, the hypervisor stole between 0.8 and 8 cores when it was sampled, and the fast path was still being tuned.
-They show where the time goes. No run lost a packet.
+They show where the time goes. The runs of this table lost no packet. One later run with 20 tunnels and 200,000 packets lost 2%, about one window, for a cause that is unknown.
 
 | CPU ns per packet | Worker | Three witnesses | Front end | `ipsec-secgw` in the same minutes |
 |---|---|---|---|---|

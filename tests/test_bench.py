@@ -56,8 +56,10 @@ def test_falsified_output_fails_a_run_on_memif() -> None:
     result = run_command([BENCH_SCRIPT, f"bypass,{SMALL_BYPASS_FIELDS},tamper=1"], check=False,
                          timeout=300)
     assert result.returncode == 1
-    assert re.search("'sequence_reuse_count': 1, 'duplicate_delivery_count': 2, "
-                     "'misdelivery_count': 2}, with a loss of 0.1", result.stderr), result.stderr
+    match = re.search(r"'sequence_reuse_count': 1, 'duplicate_delivery_count': 2, "
+                      r"'misdelivery_count': 2}, with a loss of ([\d.]+)%", result.stderr)
+    # The falsification drops 0.1%. The test above judges the gateway's own loss, which adds to it.
+    assert match and float(match[1]) >= 0.1, result.stderr
 
 
 def make_trial(cpu_seconds: list[float], **fields: object) -> Trial:
