@@ -41,6 +41,7 @@ An end marker then follows the packets in the same transmit queue, and needs no 
 
 On af_packet, sending a packet costs far more than dropping it, and a flood of excess packets overflowed the front end's own ring: committed tunnels got 12%.
 So a front end that cannot empty its rings drops excess packets. The next run gave 50%. Both ran on an overloaded machine, and were invalid, so the gain is not established.
+Dropping all excess lost the probes of light tunnels in `chaos.yaml`, just as replays came in a burst. Each tunnel now has an allowance for each backlog.
 
 ### Frames from before the start
 

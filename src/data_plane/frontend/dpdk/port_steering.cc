@@ -102,7 +102,7 @@ PacketThread::InputState PortSteering::poll_frames(PacketRouter& router, TimePoi
     }
     queue_.flush_frames();
     if (!has_full_batch) {
-      backlog_time_ = {};
+      if (std::exchange(backlog_time_, {}) >= max_backlog_time) ++backlog_number_;
       return state;
     }
     const TimePoint round_start_time = std::exchange(current_time, read_time_());
@@ -147,6 +147,15 @@ bool PortSteering::charge_commitment(const SteeringPacket& packet, std::int64_t 
          charge_packet_meter(network->charged_times[side], tunnel.shared_interval, time);
 }
 
+bool PortSteering::take_backlog_allowance(TunnelIndex tunnel_index) {
+  PortSteeringTable::Tunnel& tunnel = table_.get_tunnel(tunnel_index);
+  if (std::exchange(tunnel.backlog_number, backlog_number_) != backlog_number_)
+    tunnel.backlog_excess_count = 0;
+  if (tunnel.backlog_excess_count == backlog_excess_allowance) return false;
+  ++tunnel.backlog_excess_count;
+  return true;
+}
+
 bool PortSteering::steer_packet(Candidate& candidate, PacketRouter& router, TimePoint current_time,
                                 Frame& output) {
   SteeringPacket& packet = candidate.packet;
@@ -186,7 +195,8 @@ bool PortSteering::steer_packet(Candidate& candidate, PacketRouter& router, Time
     }
   }
   const bool is_committed = charge_commitment(packet, time);
-  if (!is_committed && backlog_time_ >= max_backlog_time) [[unlikely]] {
+  if (!is_committed && backlog_time_ >= max_backlog_time &&
+      !take_backlog_allowance(packet.tunnel_index)) [[unlikely]] {
     drop_packet(candidate, verdict_above_fair_share, router);
     return false;
   }

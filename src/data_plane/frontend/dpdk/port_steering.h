@@ -21,6 +21,8 @@ class PortSteering {
   // After working this long without emptying its rings, it drops excess packets until they are
   // empty. Otherwise the rings would overflow, at the cost of all tenants.
   static constexpr Duration max_backlog_time = 4ms;
+  // It still passes this many of each tunnel, so that a burst costs light tunnels nothing.
+  static constexpr std::uint16_t backlog_excess_allowance = 256;
   // A longer round of the ports counts as this, because the thread may have had no core.
   static constexpr Duration max_round_time = 500us;
 
@@ -61,6 +63,7 @@ class PortSteering {
                     Frame& output);
   // Charges the packet to its tunnel's commitment, or else to its tenant's.
   [[nodiscard]] bool charge_commitment(const SteeringPacket& packet, std::int64_t time);
+  [[nodiscard]] bool take_backlog_allowance(TunnelIndex tunnel_index);
   void drop_packet(const Candidate& candidate, SteeringVerdict verdict, PacketRouter& router);
   void defer_datagram(Recipient recipient, const PlainPacket& packet, FrameBuffer* buffer);
   void deliver_datagrams(PacketRouter& router, TimePoint current_time);
@@ -78,6 +81,7 @@ class PortSteering {
   bool is_edge_open_ = false;
   bool has_traffic_ = false;
   Duration backlog_time_{};
+  std::uint8_t backlog_number_ = 0;
   // A relayed packet has no excess flag, so beyond this rate only commitments pass.
   RateLimiter relay_limiter_{10us, /*burst_size=*/4096};
 

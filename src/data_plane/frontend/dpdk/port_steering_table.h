@@ -22,6 +22,9 @@ class PortSteeringTable final : public SteeringMirror {
     std::array<std::uint32_t, 2> own_intervals;
     std::uint32_t shared_interval;
     bool has_limits;
+    // Its excess packets in the backlog that has this number.
+    std::uint8_t backlog_number;
+    std::uint16_t backlog_excess_count;
     std::array<std::int64_t, 2> charged_times;
   };
   struct Network {

@@ -190,7 +190,7 @@ TEST_F(PortSteeringTest, FlagsWhatExceedsACommitmentOrComesFromAnotherAddress) {
               1);
 }
 
-TEST_F(PortSteeringTest, DropsOnlyExcessPacketsWhileItCannotEmptyItsRings) {
+TEST_F(PortSteeringTest, DropsOnlyHeavyTunnelsExcessWhileItCannotEmptyItsRings) {
   const TunnelCommitment commitment{
       .vni = 100, .peer_address = peer_.address, .inbound_rate = 1'000'000};
   steering.get_mirror().set_commitment(1, &commitment);
@@ -199,13 +199,17 @@ TEST_F(PortSteeringTest, DropsOnlyExcessPacketsWhileItCannotEmptyItsRings) {
   for (int count = 0; count < 1000; ++count)
     frames.insert(frames.end(), {make_esp_frame(1), make_esp_frame(2)});
 
+  frames.push_back(make_esp_frame(3));
+
   for (int repetition = 0; repetition < 2; ++repetition) {
     const std::vector<Delivery> deliveries = steer_frames(frames);
 
     EXPECT_EQ(std::ranges::count(deliveries, 1, &Delivery::tunnel_index), 1000);
     EXPECT_EQ(std::ranges::count(deliveries, 2, &Delivery::tunnel_index),
               PortSteering::max_backlog_time / PortSteering::max_round_time *
-                  PortSteering::batch_size / 2);
+                      PortSteering::batch_size / 2 +
+                  PortSteering::backlog_excess_allowance);
+    EXPECT_EQ(deliveries.back().tunnel_index, 3);
     time_ = clock_time;
   }
 }
