@@ -47,7 +47,8 @@ If it then wins the claim, the worker that the controllers chose would have to r
 | Store former standbys as predecessors | The list has to stay until each wipe is confirmed, and costs a write |
 | The witness tells the loser who won | Chosen. The loser asks the winner for a release, as in a move. It adds about 65 bytes to a takeover's claim |
 
-`models/takeover.pml` has 376 states and six mutants.
+`models/takeover.pml` has 376 states and six mutants. The simulator detects two of them, `rival_not_asked` and `takeover_starts_lineage`.
+A third, for the early discard, was tried on ten seeds with revoked copies, which did not reach that race.
 
 ## A front end that restarts
 
@@ -77,5 +78,6 @@ A lost ledger used to imply a lost lineage. That no longer holds, because a stan
 ## Limits
 
 - Only controllers hand out keys. Without any, a tunnel survives the loss of its owner or of its standby, but not of both.
+- Without the store, nothing fails over once half of the remaining nodes are lost at one stroke, as is one of the last two. The survivors cannot tell that from a partition. Counting controllers in the majority would settle the tie.
 - A tie-breaker gives no vote, and neither does a node that waits to rejoin.
 - Without a scheduler, nobody declares an owner failed whose seal quorum is dead too.

@@ -145,6 +145,30 @@ TEST_F(StandbyTest, TakeoverKeepsItsSasIfTheLedgerIsLostBeforeTheControllersRetu
   expect_traffic_within(100ms);
 }
 
+// The survivors cannot tell that from a partition, whose other side might decide too.
+TEST_F(StandbyTest, KnownIssueLossOfHalfTheNodesNeedsAScheduler) {
+  connect_tunnels(1);
+  const proto::PlacementRecord placement = get_placement();
+  const proto::NodeRecord owner = *state.nodes.find_record(to_owner_id(placement.worker().owner()));
+  const proto::NodeRecord standby =
+      *state.nodes.find_record(to_owner_id(placement.standby().owner()));
+  for (Process& controller : cluster.controllers) controller.crash_process();
+  // The survivors are the standby and two of the owner's witnesses.
+  std::set<std::string> survivors{standby.node().name()};
+  for (const proto::Witness& witness : owner.witness_set().witnesses()) {
+    if (survivors.size() < 3) survivors.insert(witness.name());
+  }
+  for (Process& node : cluster.nodes) {
+    if (!survivors.contains(node.get_name())) node.crash_process();
+  }
+
+  run_for(3s);
+
+  const Forwarder& forwarder = cluster.frontends.front().get_program()->get_forwarder();
+  ASSERT_TRUE(forwarder.get_table().list_unconfirmed_failures().empty()) << "the issue is fixed";
+  GTEST_SKIP() << "expected failure: no front end has declared the owner failed";
+}
+
 TEST_F(StandbyTest, DeletedTunnelIsNotActivated) {
   connect_tunnels(1);
   control_network.set_message_rewriter([](proto::ControlMessage& message) {

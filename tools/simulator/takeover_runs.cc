@@ -115,8 +115,10 @@ void partition_without_controllers(Simulation& simulation) {
   cluster.trace.count_event("faults: partition without controllers");
   const Task start_controllers = crash_processes(cluster, list_processes(cluster.controllers));
   Partition partition;
-  const double bridge_ratio = sampler.sample_value({0.0, 0.3});
   for (const Processes& role : {list_processes(cluster.frontends), list_processes(cluster.nodes)}) {
+    const double bridge_ratio = role.front() == &cluster.nodes.front()
+                                    ? sampler.sample_value({0.0, 0.0, 0.3})
+                                    : sampler.sample_value({0.0, 0.0, 1.0});
     for (Process* process : role) {
       if (sampler.sample_bool(bridge_ratio)) continue;
       partition.sides.at(sampler.sample_integer(0, 1)).push_back(process);
