@@ -20,11 +20,15 @@ An entry describes the code of its time, and the [manual](../README.md#documenta
 - [A session record on the tunnel's nodes](session-record.md)
 - [Counters go only to a named successor](named-successor.md)
 - [IKE IVs without stored state](ike-ivs.md)
+- [The data plane fails over by itself](self-failover.md)
+- [An owner chooses its witnesses](owner-chosen-witnesses.md)
+- [Zones and racks](zones.md)
 
 ## Membership and eviction
 
 - [Membership and failure detection](membership.md)
 - [One eviction rule](eviction-rule.md)
+- [Silence seals a node, and loss drains it](draining-for-loss.md)
 - [Partial partitions](partial-partitions.md)
 - [Telling a stall of the machine from one of the gateway](machine-stalls.md)
 - [Losing a front end](front-end-loss.md)
@@ -36,6 +40,7 @@ An entry describes the code of its time, and the [manual](../README.md#documenta
 ## Controllers
 
 - [Controller leases](controller-leases.md)
+- [Shards and placements without the store](placement-without-the-store.md)
 - [Overloaded controllers](controller-overload.md)
 - [Shards: reconcile from the records, and order session and placement writes on one side](shard-reconciliation.md)
 - [How the scheduler stores changes](scheduler-commits.md)
@@ -63,6 +68,8 @@ An entry describes the code of its time, and the [manual](../README.md#documenta
 - [Who owns a remote user's session](session-ownership.md)
 - [Profiles for clients that cannot be run here](native-client-profiles.md)
 - [Devices after a restore or repair that discards every SA](reconnection-after-discarded-sas.md)
+- [Post-quantum keys](post-quantum.md)
+- [Routers' configurations are templates](device-templates.md)
 
 ## The packet path
 
@@ -84,6 +91,8 @@ An entry describes the code of its time, and the [manual](../README.md#documenta
 - [Fan-out, and other attempts on the cost per message](fan-out.md)
 - [Wake-ups, messages and the 2 ms limit](wake-up-costs.md)
 - [The underlay's MTU is configured, and silent paths are measured](configured-mtu.md)
+- [Nodes probe the path MTU](path-mtu-probes.md)
+- [Nodes and front ends on DPDK](dpdk-ports.md)
 - [Tenant isolation does not depend on what the store remembers](isolation-without-the-store.md)
 
 ## Capacity and rates
@@ -97,6 +106,8 @@ An entry describes the code of its time, and the [manual](../README.md#documenta
 - [Shared commitments](shared-commitments.md)
 - [Deciding when and what to shed](overload-control.md)
 - [Keeping one tenant out of the shared queues](flood-filter.md)
+- [Floods are policed only in the kernel program](flood-policing.md)
+- [One fair rate for a tenant's peak rate](fair-peak-rate.md)
 - [Admission on bonds, VLANs and slower outside links](stacked-interfaces.md)
 
 ## The store
@@ -126,6 +137,7 @@ An entry describes the code of its time, and the [manual](../README.md#documenta
 - [Wiping secrets from memory](wiping-secrets.md)
 - [The YAML parser](yaml-parser.md)
 - [The usage log](usage-log.md)
+- [Usage through a node's death in an outage, and the usage clock](usage-copies.md)
 - [Keys in core dumps](core-dumps.md)
 
 ## Tests and measurements
@@ -140,6 +152,8 @@ An entry describes the code of its time, and the [manual](../README.md#documenta
 - [Tests that pass on every run and on two cores](test-reliability.md)
 - [Build time](build-time.md)
 - [Comparing gateways on veth](benchmark-method.md)
+- [How the gateway is compared with `ipsec-secgw` on kernel-bypass links](bypass-benchmark.md)
+- [Judging outages without the API](judging-outages-without-the-api.md)
 - [400 nodes and 60,000 tunnels on one machine](full-scale.md)
 - [Testing on separate machines](separate-machines.md)
 - [Work that grows as a product of limits](products-of-limits.md)
