@@ -92,6 +92,7 @@ An entry describes the code of its time, and the [manual](../README.md#documenta
 - [Wake-ups, messages and the 2 ms limit](wake-up-costs.md)
 - [The underlay's MTU is configured, and silent paths are measured](configured-mtu.md)
 - [Nodes probe the path MTU](path-mtu-probes.md)
+- [The vector fast path](vector-fast-path.md)
 - [Nodes and front ends on DPDK](dpdk-ports.md)
 - [Tenant isolation does not depend on what the store remembers](isolation-without-the-store.md)
 
