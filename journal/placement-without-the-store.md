@@ -62,4 +62,5 @@ A front end names a dead controller for one more timeout, and again after a paus
 ## Mirrors that differ
 
 Controllers lose the store at different revisions. A front end whose table is newer than every surviving mirror used to get no update at all. Such a publisher now sends only placements and failures,
-because its configuration could revive a deleted tunnel. Passing the missing events between controllers was the alternative. It fails if the only controller that had them dies with the store.
+because its configuration could revive a deleted tunnel. The first version still let it accept handshakes and fill a restarted front end's empty table, so a deleted tunnel and a replaced key worked again.
+It now does neither once any process reports a later revision. Passing the missing events between controllers was the alternative. It fails if the only controller that had them dies with the store.

@@ -33,6 +33,48 @@ TEST(ControllerIsolationTest, RekeysAvoidControllerThatReachesNoLeaseHolder) {
   EXPECT_EQ(simulation.finish_run().violation, "");
 }
 
+TEST(ControllerIsolationTest, RestartedFrontendsTakeNoTableFromTheLastControllerIfItIsOutdated) {
+  Simulation simulation({});
+  Cluster& cluster = simulation.cluster;
+  TunnelFleet& fleet = simulation.fleet;
+  const TunnelId deleted_id = fleet.create_tunnel({});
+  fleet.create_tunnel({});
+  fleet.create_tunnel({});
+  simulation.wait_for_convergence();
+  ControllerProcess& outdated = cluster.controllers.back();
+  const auto stop_store = [&](const Processes& clients) {
+    std::ignore = cluster.store.add_fault(
+        {.clients = collect_addresses(clients), .unknown_ratio = 1, .is_watch_stalled = true});
+  };
+  stop_store({&outdated});
+  outdated.pause_process();
+  simulation.run_for(2s);
+  fleet.delete_tunnel(deleted_id);
+  const TunnelId created_id = fleet.create_tunnel({});
+  fleet.create_tunnel({});
+  simulation.wait_until([&]() -> Expected<void> {
+    if (fleet.get_pending_change_count() == 0 && fleet.is_acknowledged(created_id)) return {};
+    return make_error(ErrorCode::unavailable, "the changes are unfinished");
+  });
+  simulation.run_for(1s);
+  for (Process& controller : cluster.controllers) {
+    if (&controller != &outdated) controller.crash_process();
+  }
+  outdated.resume_process();
+  simulation.run_for(3s);
+
+  for (FrontendProcess& frontend : cluster.frontends) {
+    crash_processes(cluster, {&frontend})();
+    simulation.run_for(4s);
+    EXPECT_EQ(frontend.get_program()->get_forwarder().get_table().get_tunnel_count(), 4U);
+  }
+
+  const TimePoint start_time = cluster.loop.get_time();
+  simulation.run_for(1s);
+  EXPECT_TRUE(fleet.has_delivered_since(created_id, start_time));
+  EXPECT_EQ(cluster.trace.get_result().violation, "");
+}
+
 // As after the addition of a controller, until the nodes and front ends restart.
 TEST(ControllerIsolationTest, ControllerToWhichNoMemberConnectsHearsThemAndEvictsADeadOne) {
   Simulation simulation({.controller_count = 2, .node_count = 6});

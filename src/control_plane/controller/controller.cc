@@ -112,9 +112,14 @@ std::vector<Metric> Controller::collect_metrics() const {
 }
 
 void Controller::handle_message(const Member& sender, const proto::ControlMessage& message) {
-  revision_observer_(std::max({message.steering_subscription().revision(),
-                               message.steering_subscription().history_mark().revision(),
-                               message.node_status().directive_revision()}));
+  const Revision member_revision =
+      std::max({message.steering_subscription().revision(),
+                message.steering_subscription().history_mark().revision(),
+                message.node_status().directive_revision()});
+  revision_observer_(member_revision);
+  context_.reported_revision = std::max({context_.reported_revision, member_revision,
+                                         message.node_status().history_mark().revision(),
+                                         message.controller_heartbeat().revision()});
   if (message.has_node_status()) {
     node_history_verifier_.verify_mark(sender.incarnation, message.node_status().history_mark());
   }

@@ -178,6 +178,7 @@ void SteeringPublisher::handle_message(const Member& sender, const proto::Contro
     proto::ControlMessage heartbeat;
     set_store_position(context_, *heartbeat.mutable_steering_update());
     heartbeat.mutable_steering_update()->set_controller_rank(get_rank_());
+    heartbeat.mutable_steering_update()->set_has_old_configuration(context_.is_mirror_outdated());
     context_.transport.send_message(sender.incarnation, std::move(heartbeat));
   }
   handle_subscription(sender.incarnation, message.steering_subscription());
@@ -277,9 +278,10 @@ void SteeringPublisher::handle_subscription(const IncarnationId& frontend,
        iterator->second.missing_revision <= context_.state.get_revision())) {
     streams_.erase(frontend);
     const IncarnationId& local_id = context_.transport.get_local_member().incarnation;
+    // A front end without a table asks a sibling if every mirror is outdated.
     if (to_incarnation_id(subscription.publisher()) != local_id ||
-        (subscription.revision() > context_.state.get_revision() &&
-         (context_.is_store_reachable || subscription.complete_revision() == 0))) {
+        (subscription.revision() > context_.state.get_revision() && context_.is_store_reachable) ||
+        (subscription.revision() == 0 && context_.is_mirror_outdated())) {
       return;
     }
     iterator = streams_.emplace(frontend, create_stream(subscription)).first;

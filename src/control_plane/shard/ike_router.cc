@@ -35,6 +35,7 @@ void IkeRouter::handle_datagram(const proto::IkeDatagram& datagram) {
     return telemetry_.count_refused_message("malformed");
   }
   if (header->is_sa_init_request()) {
+    if (context_.is_mirror_outdated()) return telemetry_.count_refused_message("outdated_mirror");
     return half_open_.handle_sa_init(to_incarnation_id(datagram.frontend()), *header,
                                      to_ike_datagram(datagram));
   }
@@ -150,7 +151,7 @@ void IkeRouter::handle_intermediate_request(Handshake& handshake,
 bool IkeRouter::route_auth_request(Handshake& handshake, const proto::IkeDatagram& datagram) {
   const IncarnationId frontend_id = to_incarnation_id(datagram.frontend());
   const proto::FrontendRecord* frontend = context_.state.find_frontend(frontend_id);
-  if (frontend == nullptr) return false;
+  if (frontend == nullptr || context_.is_mirror_outdated()) return false;
   if (ike::find_fragment_position(as_byte_span(datagram.payload()))) {
     handle_fragment(handshake, datagram);
     return true;

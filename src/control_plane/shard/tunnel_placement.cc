@@ -135,6 +135,9 @@ TimePoint TunnelPlacement::restart_acquire(const TunnelContext& context) {
     deadline = std::min(deadline, progress_.start_time + stall_timeout * (1 << exponent));
   }
   if (context.current_time < deadline) return deadline;
+  // The target may have discarded the tunnel because it is deleted.
+  if (context.services.controller.is_mirror_outdated())
+    return context.current_time + refusal_timeout;
   if (is_publishing(context)) return no_deadline;
   proto::PlacementRecord acquire = context.create_acquire(progress_.target);
   acquire.set_epoch(std::max(acquire.epoch(), progress_.refused_epoch + 1));

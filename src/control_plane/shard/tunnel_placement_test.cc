@@ -283,6 +283,27 @@ TEST_F(TunnelPlacementTest, NewControllerFailsNothingOverBeforeTheNodesHaveRepor
   EXPECT_TRUE(is_active_on(1, 2) && have_same_child(1, peer));
 }
 
+TEST_F(TunnelPlacementTest, OutdatedControllerAcceptsNoHandshakeAndRevivesNoTunnel) {
+  connect_tunnel(1);
+  create_tunnel(2);
+  TestPeer& peer = add_peer(2);
+  loop.run_for(1s);
+  set_store_reachable(0, false);
+  mark_tunnel_deleted(1);
+  mark_tunnel_deleted(2);
+  loop.run_for(10ms);
+  controllers[0]->context.reported_revision = state.get_revision();
+  nodes[0].tunnels[1].phase = proto::TUNNEL_PHASE_DISCARDED;
+  ++nodes[0].tunnels[1].fence;
+
+  nodes[0].broadcast_inventory(get_worker(0).owner);
+  peer.start_handshake();
+  loop.run_for(30s);
+
+  EXPECT_THAT(peer.received_datagrams, ::testing::IsEmpty());
+  EXPECT_EQ(nodes[0].tunnels[1].phase, proto::TUNNEL_PHASE_DISCARDED);
+}
+
 TEST_F(TunnelPlacementTest, StartsANewEpochIfTheWorkerHasDiscardedTheTunnel) {
   create_tunnels(1);
   const Epoch fence = get_placement().epoch() + 10;

@@ -301,7 +301,7 @@ void TunnelSession::schedule_handshake(const TunnelContext& context) {
 
 void TunnelSession::queue_handshake(const TunnelContext& context) {
   initiation_.start_attempt(context.current_time);
-  if (!find_initiation_address(context)) return;
+  if (!find_initiation_address(context) || context.services.controller.is_mirror_outdated()) return;
   const Expected<InitiationPaths> paths = get_initiation_paths(context);
   if (!paths) {
     if (context.tunnel.record.peer_address().empty()) return;

@@ -22,8 +22,15 @@ struct ControllerContext {
   PeerAddressRules peer_address_rules{};
   std::size_t configured_controller_count = 1;
   bool is_store_reachable = true;  // By the latest probe, which is at most a second old.
+  Revision reported_revision = 0;  // The highest that another process says it has seen.
   // Whether this controller has stopped hearing a member. It is for status reports only.
   std::function<bool(const IncarnationId&)> is_member_silent = [](const auto&) { return false; };
+
+  // Whether the mirror lacks writes that it cannot read now. They may have deleted a tunnel or
+  // replaced its key, so the controller then only keeps up what already runs.
+  [[nodiscard]] bool is_mirror_outdated() const {
+    return !is_store_reachable && reported_revision > state.get_revision();
+  }
 };
 
 // The right to run the scheduler. When the holder's logic is constructed, the state

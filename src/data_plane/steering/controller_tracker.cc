@@ -26,8 +26,17 @@ void ControllerTracker::handle_heartbeat(const IncarnationId& controller, Revisi
   }
 }
 
-void ControllerTracker::set_rank(const IncarnationId& controller, std::uint32_t rank) {
-  controllers_.at(controller).rank = rank;
+void ControllerTracker::set_status(const IncarnationId& controller, std::uint32_t rank,
+                                   bool has_old_configuration) {
+  Controller& state = controllers_.at(controller);
+  state.rank = rank;
+  state.has_old_configuration = has_old_configuration;
+}
+
+bool ControllerTracker::has_table_source() const {
+  return std::ranges::any_of(get_responsive_controllers(), [this](const IncarnationId& id) {
+    return !controllers_.at(id).has_old_configuration;
+  });
 }
 
 std::pair<std::uint32_t, IncarnationId> ControllerTracker::get_highest_rank() const {

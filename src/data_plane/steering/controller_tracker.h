@@ -17,7 +17,7 @@ class ControllerTracker {
   // Call it at least once per heartbeat_interval.
   void advance_time(TimePoint current_time);
   void handle_heartbeat(const IncarnationId& controller, Revision revision);
-  void set_rank(const IncarnationId& controller, std::uint32_t rank);
+  void set_status(const IncarnationId& controller, std::uint32_t rank, bool has_old_configuration);
 
   // Returns for how long controller has been silent, or behind a revision that another reported,
   // as it is when cut off from the store. The lag of an unknown controller is Duration::max().
@@ -26,6 +26,8 @@ class ControllerTracker {
   // Returns the controllers whose lag is below failure_timeout or, if there are none, those that
   // sent a message within failure_timeout.
   [[nodiscard]] std::vector<IncarnationId> get_responsive_controllers() const;
+  // Whether a responsive controller would send a whole table.
+  [[nodiscard]] bool has_table_source() const;
   // Returns the highest rank and ID of a controller that is not silent, or zeros.
   [[nodiscard]] std::pair<std::uint32_t, IncarnationId> get_highest_rank() const;
 
@@ -37,6 +39,7 @@ class ControllerTracker {
     Revision target_revision = 0;  // The highest that any controller had reported by then.
     Revision revision = 0;
     std::uint32_t rank = 0;
+    bool has_old_configuration = false;
   };
 
   LivenessMonitor liveness_;

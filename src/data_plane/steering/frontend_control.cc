@@ -35,7 +35,7 @@ FrontendControl::FrontendControl(EventLoop& loop, Transport& transport,
     select_publisher();
     send_subscription(/*is_periodic=*/true);
     siblings_.handle_heartbeat(
-        {has_responsive_controller(), has_unresponsive_node_, &subscription_});
+        {controllers_.has_table_source(), has_unresponsive_node_, &subscription_});
   });
 }
 
@@ -50,7 +50,8 @@ void FrontendControl::handle_message(const Member& sender, const proto::ControlM
     }
     send_to_forwarder_(sender.incarnation, message);
   } else if (message.has_sibling_message()) {
-    if (!has_responsive_controller()) siblings_.handle_message(sender, message.sibling_message());
+    if (!controllers_.has_table_source())
+      siblings_.handle_message(sender, message.sibling_message());
   } else if (message.has_ike_datagram() || message.has_path_check_request()) {
     send_to_forwarder_(sender.incarnation, message);
   }
@@ -102,7 +103,9 @@ void FrontendControl::handle_update(const IncarnationId& controller,
     }
   }
   controllers_.handle_heartbeat(controller, update.revision());
-  if (update.controller_rank() != 0) controllers_.set_rank(controller, update.controller_rank());
+  if (update.controller_rank() != 0) {
+    controllers_.set_status(controller, update.controller_rank(), update.has_old_configuration());
+  }
   if (update.history_mark().revision() > subscription_.history_mark().revision()) {
     *subscription_.mutable_history_mark() = update.history_mark();
   }
