@@ -159,6 +159,7 @@ void SteeringPublisher::remove_expired_state() {
   std::erase_if(streams_, [this](const auto& entry) {
     return entry.second.expiry_time <= context_.loop.get_time();
   });
+  required_revisions_.clear();
   history_revision_ = std::exchange(next_history_revision_, context_.state.get_revision());
   owner_changes_.remove_changes_until(history_revision_);
   network_changes_.remove_changes_until(history_revision_);
@@ -281,7 +282,7 @@ void SteeringPublisher::handle_subscription(const IncarnationId& frontend,
     // A front end without a table asks a sibling if every mirror is outdated.
     if (to_incarnation_id(subscription.publisher()) != local_id ||
         (subscription.revision() > context_.state.get_revision() && context_.is_store_reachable) ||
-        (subscription.revision() == 0 && context_.is_mirror_outdated())) {
+        (subscription.revision() == 0 && !poll_first_table(frontend))) {
       return;
     }
     iterator = streams_.emplace(frontend, create_stream(subscription)).first;
@@ -294,6 +295,15 @@ void SteeringPublisher::handle_subscription(const IncarnationId& frontend,
     stream.unacknowledged_message.reset();
   }
   send_update(frontend, stream);
+}
+
+// The loss of the store takes a second to notice, so this does not depend on it.
+bool SteeringPublisher::poll_first_table(const IncarnationId& frontend) {
+  const auto required = required_revisions_.try_emplace(frontend, context_.reported_revision).first;
+  if (context_.state.get_revision() < required->second || context_.is_mirror_outdated())
+    return false;
+  required_revisions_.erase(required);
+  return true;
 }
 
 SteeringPublisher::Stream SteeringPublisher::create_stream(

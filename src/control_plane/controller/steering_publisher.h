@@ -76,6 +76,8 @@ class SteeringPublisher {
 
   void handle_subscription(const IncarnationId& frontend,
                            const proto::SteeringSubscription& subscription);
+  // Whether the mirror has every revision that was reported when frontend first asked for a table.
+  [[nodiscard]] bool poll_first_table(const IncarnationId& frontend);
   [[nodiscard]] Stream create_stream(const proto::SteeringSubscription& subscription);
   // Sends the next update if the last is acknowledged, or repeats the last if that is due.
   void send_update(const IncarnationId& frontend, Stream& stream);
@@ -85,6 +87,7 @@ class SteeringPublisher {
   ControllerContext& context_;
   std::function<std::uint32_t()> get_rank_;
   std::map<IncarnationId, Stream> streams_;
+  std::map<IncarnationId, Revision> required_revisions_;
   HistoryVerifier history_verifier_{context_.store};
   std::uint64_t last_stream_id_ = 0;
   ChangeHistory<OwnerId> owner_changes_{&Stream::pending_owners};

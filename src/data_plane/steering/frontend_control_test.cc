@@ -394,6 +394,19 @@ TEST_F(FrontendControlTest, UpdateCarriesOneLargeNetworkAndAlsoTunnels) {
   EXPECT_EQ(max_network_count, 1);
 }
 
+TEST_F(FrontendControlTest, FirstTableWaitsForEveryRevisionThatAMemberHasReported) {
+  put_tunnel(1, /*worker_index=*/0);
+  for (const auto& [id, controller] : controllers_) {
+    controller->context.reported_revision = store_.get_snapshot().revision + 1;
+  }
+  loop_.run_for(2s);
+  EXPECT_EQ(received_tunnel_count_, 0);
+
+  delete_tunnel(1);
+  EXPECT_TRUE(wait_for_table(1s));
+  EXPECT_EQ(received_tunnel_count_, 0);
+}
+
 TEST_F(FrontendControlTest, PublisherWithAnOlderMirrorSendsPlacementsAndRevivesNoTunnel) {
   put_tunnel(1, /*worker_index=*/0);
   put_tunnel(2, /*worker_index=*/0);
