@@ -70,7 +70,7 @@ def test_vrrp_backup_stays_within_the_link_of_its_virtual_addresses(tmp_path: Pa
         cluster.first_start_options.clear()
         cluster.run_json("cluster up", controllers=1, frontends=1, nodes=1)
         path = cluster.state_directory / "config" / "backup.yaml"
-        path.write_text(yaml.safe_dump(cluster.read_role_config("frontend") | {
+        path.write_text(yaml.safe_dump(cluster.make_extra_frontend_config() | {
             "name": "backup", "group": "other", "virtual_addresses": True,
             "peer_interfaces": "slow", "tenant_interfaces": "slow",
             "metrics_endpoint": "127.0.0.1:7499", "ike_endpoint": "192.0.2.1:500",

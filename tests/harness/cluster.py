@@ -83,6 +83,11 @@ class Cluster:
         config: Resource = yaml.safe_load(path.read_text())
         return config
 
+    def make_extra_frontend_config(self) -> Resource:
+        """Return frontend-1's configuration without the endpoints by which siblings meet."""
+        return {key: value for key, value in self.read_role_config("frontend").items()
+                if key not in ("control_endpoint", "siblings")}
+
     def list_processes(self) -> dict[str, Resource]:
         processes = self.run_json("cluster status")["processes"]
         return {process["name"]: process for process in processes}

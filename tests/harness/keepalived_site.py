@@ -61,7 +61,7 @@ class FrontendMachine:
     def start_frontend(self) -> None:
         cluster = self._site.cluster
         path = cluster.state_directory / "config" / f"{self.name}.yaml"
-        config = cluster.read_role_config("frontend")
+        config = cluster.make_extra_frontend_config()
         for side, interface in (("peer", "wan0"), ("tenant", "vtep0")):
             config |= {f"{side}_interfaces": interface,
                        f"{side}_responders": f"{RESPONDERS[interface]}:{ECHO_PORT}"}
