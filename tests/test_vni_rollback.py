@@ -88,8 +88,9 @@ def serve_process(cluster: Cluster, role: str,
 def start_late_members(cluster: Cluster, processes: contextlib.ExitStack, controller: str) -> None:
     """Start LATE_NODES, and the front end late-edge in the group late."""
     def start_member(role: str, name: str, **fields: object) -> None:
-        config = cluster.read_role_config(role) | fields | {
-            "name": name, "failure_domain": name, "controllers": [controller]}
+        config = (cluster.make_extra_frontend_config() if role == "frontend"
+                  else cluster.read_role_config(role))
+        config |= fields | {"name": name, "failure_domain": name, "controllers": [controller]}
         del config["metrics_endpoint"]
         processes.enter_context(serve_process(cluster, role, config))
 

@@ -114,6 +114,7 @@ TEST_F(UdpSocketTest, SetsDfOnARunAndStillSendsADatagramAboveTheMtu) {
   const FileDescriptor capture(socket(AF_INET, SOCK_RAW, IPPROTO_UDP));
   const std::vector<Bytes> payloads = make_payloads({1400, 1400, 1400, 3000, 1400});
   std::vector<OutgoingDatagram> datagrams;
+  datagrams.reserve(payloads.size());
   for (const Bytes& payload : payloads) {
     datagrams.push_back({.destination = receiver_->get_local_endpoint(),
                          .payload = payload,

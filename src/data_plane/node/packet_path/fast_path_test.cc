@@ -260,6 +260,7 @@ class FastPathTest : public testing::TestWithParam<int> {
   void send_batch(std::vector<Bytes> payloads) {
     const auto list_datagrams = [&] {
       std::vector<ReceivedDatagram> datagrams;
+      datagrams.reserve(payloads.size());
       for (Bytes& payload : payloads) datagrams.push_back({.payload = payload});
       return datagrams;
     };
