@@ -49,6 +49,9 @@ The first run of `chaos.yaml` delivered 10,073 outbound packets twice, and the f
 `net_af_packet` opens its socket for all protocols, allocates its rings, and only then binds. Meanwhile it captures every interface of the namespace, including a sibling's link.
 A process now discards what its rings hold when the devices have started.
 
+The same driver names its fanout group by the PID XOR the interface's index. Two front ends of a local cluster have close values of both, and once got the same ID, so the second did not start.
+The module wraps `setsockopt()`, and lets the kernel choose the ID.
+
 ### Sleep by timer
 
 Neither memif nor af_packet has receive interrupts in 22.11. The poll interval doubles from `batch_interval` to 1 ms while nothing arrives.

@@ -86,7 +86,8 @@ def test_example_deployment_runs_arp_bgp_and_control_rpc_through_its_ports(
     deployment.generate_files(machines).check_returncode()
     deployment.start_roles()
 
-    with run_under_load(deployment, Timing(has_limits=False), fault_count=1) as declare_fault:
+    with run_under_load(deployment, Timing(has_limits=False), fault_count=1,
+                        lasts_for_a_rekey=False) as declare_fault:
         for name, metric in (("frontend-m4", "ipsecgw_frontend_steered_packets_total"),
                              ("node-m2", "ipsecgw_node_packets_total"),
                              ("node-m3", "ipsecgw_node_packets_total")):

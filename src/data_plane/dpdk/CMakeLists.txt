@@ -8,13 +8,14 @@ set(dpdk_archives
     net_memif net_virtio net_vmxnet3 common_iavf mempool_ring mempool_stack bus_pci bus_vdev
     security cryptodev ethdev hash kvargs mbuf mempool meter net pci rcu ring stack telemetry timer eal)
 list(TRANSFORM dpdk_archives REPLACE ".+" "-l:librte_\\0.a")
-add_library(ipsecgw-dpdk MODULE driver/dpdk_driver.cc)
+add_library(ipsecgw-dpdk MODULE driver/dpdk_driver.cc driver/unique_fanout.cc)
 target_include_directories(ipsecgw-dpdk SYSTEM PRIVATE ${dpdk_INCLUDE_DIRS})
 target_compile_options(ipsecgw-dpdk PRIVATE ${dpdk_CFLAGS_OTHER})
 target_link_libraries(ipsecgw-dpdk PRIVATE ipsecgw_options Threads::Threads
                       -Wl,--whole-archive ${dpdk_archives} -Wl,--no-whole-archive
                       bsd jansson numa)
-target_link_options(ipsecgw-dpdk PRIVATE -Wl,--as-needed,--exclude-libs=ALL,-z,relro,-z,now)
+target_link_options(ipsecgw-dpdk PRIVATE -Wl,--as-needed,--exclude-libs=ALL,-z,relro,-z,now
+                    -Wl,--wrap=setsockopt)
 set_target_properties(ipsecgw-dpdk PROPERTIES
                       LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/ipsecgw)
 add_dependencies(ipsecgw_dpdk ipsecgw-dpdk)
