@@ -319,6 +319,17 @@ TEST_F(ApiServiceTest, ClusterIsReadyOnlyWhileItsRecordedMembersReport) {
   EXPECT_EQ(cluster["scheduler"], scheduler.name);
   EXPECT_EQ(cluster["ready_node_count"], 3);
 
+  // A node restarts within the silence timeout, and the others still name its predecessor.
+  const OwnerId restarted_owner = state.nodes.get_entries().begin()->first;
+  const proto::NodeRecord original_record = state.nodes.get_entries().begin()->second.record;
+  proto::NodeRecord successor_record = original_record;
+  const Member successor{IncarnationId{77, 77}, Role::node};
+  *successor_record.mutable_node()->mutable_incarnation() = to_proto(successor.incarnation);
+  send_report(successor);
+  control_plane.put_record(&ClusterState::nodes, restarted_owner, successor_record);
+  EXPECT_EQ(get_json("/v1/cluster")["ready_node_count"], 1);
+  control_plane.put_record(&ClusterState::nodes, restarted_owner, original_record);
+
   loop.run_for(LivenessTracker::min_silence_timeout);
   // A controller that has lost the store sends no heartbeat, but may send anything else.
   proto::ControlMessage other_message;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "control_plane/catalog/not_found_error.h"
 #include "control_plane/membership/membership.h"
@@ -29,12 +30,16 @@ void add_unready_reason(Json& cluster, std::string reason) {
   cluster["unready_reasons"].push_back(std::move(reason));
 }
 
+// A killed node counts as live for seconds, in which its successor may already be a member.
 bool has_complete_witness_set(const proto::NodeRecord& record, int required_count,
+                              const std::set<IncarnationId>& member_incarnations,
                               const LivenessTracker& liveness) {
   const auto& witnesses = record.witness_set().witnesses();
   return record.proposed_witness_set().generation() == 0 && witnesses.size() >= required_count &&
          std::all_of(witnesses.begin(), witnesses.end(), [&](const proto::Witness& witness) {
-           return liveness.is_live(to_incarnation_id(witness.incarnation()));
+           const IncarnationId incarnation = to_incarnation_id(witness.incarnation());
+           return liveness.is_live(incarnation) &&
+                  (witness.is_tie_breaker() || member_incarnations.contains(incarnation));
          });
 }
 
@@ -296,11 +301,13 @@ void ClusterReporter::add_controller_status(Json& cluster) const {
 
 void ClusterReporter::add_node_status(Json& cluster) const {
   std::vector<const proto::NodeRecord*> members;
+  std::set<IncarnationId> member_incarnations;
   std::size_t undrained_count = 0;
   for (const auto& [name, summary] : summarize_nodes()) {
     const proto::NodeRecord& record = summary.latest->record;
     if (!is_live(record)) continue;
     members.push_back(&record);
+    member_incarnations.insert(to_incarnation_id(record.node().incarnation()));
     if (!state_.is_node_draining(name)) ++undrained_count;
   }
   std::size_t ready_count = 0;
@@ -310,7 +317,7 @@ void ClusterReporter::add_node_status(Json& cluster) const {
     const int required_count = has_other_node ? sufficient_witness_count : 0;
     if (const char* state = find_inactive_state(*record)) {
       add_unready_reason(cluster, fmt::format("node '{}' is {}", name, state));
-    } else if (!has_complete_witness_set(*record, required_count, liveness_)) {
+    } else if (!has_complete_witness_set(*record, required_count, member_incarnations, liveness_)) {
       add_unready_reason(cluster, fmt::format("node '{}' has an incomplete witness set", name));
     } else {
       ++ready_count;
