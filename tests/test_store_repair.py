@@ -17,7 +17,6 @@ from harness.loopback_site import LoopbackSite
 from harness.process import run_command, run_in_background, wait_until
 from harness.served_store import FAILURE_TIMEOUT_SECONDS, CrashPoint, ServedStore
 from harness.store import list_tenant_names, make_etcdctl_command, wait_until_sas_are_discarded
-from harness.traffic_history import Exchange
 from harness.wire_record import WireRecord
 
 
@@ -356,21 +355,25 @@ def test_rollback_without_a_change_of_steering_is_detected(
     wait_until_sas_are_discarded(new_cluster, site.tunnel_name)
 
 
-def test_repair_from_a_majority_checks_every_peer(new_cluster: Cluster,
-                                                  resources: contextlib.ExitStack) -> None:
+def test_repair_from_a_majority_revives_no_deleted_sa(new_cluster: Cluster,
+                                                      resources: contextlib.ExitStack) -> None:
+    def get_state() -> str:
+        return str(new_cluster.run_json(f"tunnel show {site.tunnel_name}")["state"])
+
     store = ServedStore(new_cluster, resources)
     site = resources.enter_context(LoopbackSite(new_cluster))
-    new_cluster.run_json(f"tunnel update {site.tunnel_name}", dpd_timeout="7s")
+    wait_until(lambda: get_state() == "up", "the tunnel is up")
     store.kill_processes(*store.names)
+    site.peer.ike.delete_ike_sa()
+    store.kill_processes("controller-1")  # Only the nodes now know of the deletion.
     store.start_processes(*store.names[:2])
 
     new_cluster.run_json("store repair", lost="store-3",
                          config=store.get_config_path("controller-1"))
+    store.start_processes("controller-1")
 
-    # The device stays silent, as if the store had lost the deletion of its SA.
-    assert site.peer.receive_ike_request()[18] == Exchange.INFORMATIONAL
-    command = f"tunnel show {site.tunnel_name}"
-    wait_until(lambda: str(new_cluster.run_json(command)["state"]) == "down", "the tunnel is down")
+    store.wait_until_writable()
+    wait_until(lambda: get_state() == "down", "the tunnel is down")
 
 
 def test_store_that_was_rolled_back_without_controller_has_no_old_sa(
