@@ -19,7 +19,11 @@ const proto::NetworkRecord* find_tunnel_network(const ClusterState& state, Tunne
 void append_node(const ClusterState& state, const OwnerId& owner, proto::SteeringUpdate& update) {
   // A joining owner is probed too, because its activation can depend on that.
   const proto::NodeRecord* record = state.nodes.find_record(owner);
-  if (record == nullptr || record->state() > proto::OWNER_STATE_ACTIVE) {
+  if (state.nodes.get_unstored_keys().contains(owner)) {
+    // A removal would end the front end's reports of the failure, which the scheduler may have
+    // missed so far.
+    *update.add_failed_owners() = to_proto(owner);
+  } else if (record == nullptr || record->state() > proto::OWNER_STATE_ACTIVE) {
     *update.add_removed_owners() = to_proto(owner);
     return;
   }

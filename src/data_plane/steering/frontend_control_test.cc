@@ -436,5 +436,21 @@ TEST_F(FrontendControlTest, PublisherWithAnOlderMirrorSendsPlacementsAndRevivesN
   EXPECT_TRUE(wait_for_table(1s));
 }
 
+// The scheduler may run on a controller that has missed every report so far.
+TEST_F(FrontendControlTest, FailureIsReportedUntilItIsStored) {
+  put_tunnel(1, /*worker_index=*/0);
+  ASSERT_TRUE(wait_for_table(1s));
+  const SteeringTable& table = forwarder_.get_table();
+
+  proto::NodeRecord failure = *controllers_.at(publisher_)->state.nodes.find_record(owner_id);
+  failure.set_state(proto::OWNER_STATE_FAILED);
+  controllers_.at(publisher_)->state.nodes.apply_unstored(owner_id, failure);
+  ASSERT_TRUE(loop_.run_until([&] { return !table.list_unconfirmed_failures().empty(); }, 1s));
+  EXPECT_FALSE(loop_.run_until([&] { return table.list_unconfirmed_failures().empty(); }, 2s));
+
+  put_record(tables_.nodes, owner_id, failure);
+  EXPECT_TRUE(loop_.run_until([&] { return table.list_unconfirmed_failures().empty(); }, 1s));
+}
+
 }  // namespace
 }  // namespace ipsecgw
