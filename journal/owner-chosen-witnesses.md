@@ -53,14 +53,17 @@ the ledger are gone: the scheduler now frees only the ledgers of deleted owners,
 - A witness counted as recovered as soon as the workers stopped sending to it, so the node alternated between two sets while no time passed.
 - An owner that gave up its counters waited 9 s for the seal of witnesses that it knew to be evicted.
 - The new timing made three claimants split a vote in a node test. The first guess was that the test sealed an owner too early, and a changed condition passed only because it changed the run.
-  If all three witnesses have voted differently, nobody can have won, so the first witness's vote now decides. A set of two cannot do that, because one vote may be the owner's committed choice.
+  If every witness has voted and no vote has a seal quorum, no claimant has won, so the first witness's vote now decides.
+- That rule first left out sets of two, where one vote may be the owner's committed choice. The simulator then split such a set between a standby and a revoked copy, in two seeds.
+  An answer shows whether the owner named its successor, so that vote now wins (`split_vote.pml`).
 
 ## Models
 
 | Model | States | Mutants, each of which violates an assertion |
 |---|---|---|
 | `witness_replacement.pml`: two changes, retirements, and the search from the first set | 5,944,870 | 5 |
-| `witness_quorum.pml`, now with three claimants | 1,054,449 | 7 |
+| `witness_quorum.pml`, now with three claimants | 1,415,383 | 7 |
+| `split_vote.pml`: a set of two | 65 | 2 |
 
 The simulator catches two mutants of these rules, `silent_witness_kept` and `no_tie_breaker`. Six more survived 40 to 155 seeds each, so they are not in its set. A claimant that ignores named sets, and a scheduler
 that ignores the witnesses' reports, are probably masked by the pre-vote, which carries the sets too. The other four need races that its faults rarely produce: a set left without a commit,

@@ -30,7 +30,7 @@ byte joint_acknowledgements, name_acknowledgements, counter_acknowledgements;
 byte stored_stage[WITNESS_COUNT], stored_successor[WITNESS_COUNT];
 bit stored_counter[WITNESS_COUNT];
 bit has_second_claimant;
-byte holders = OLD_SET, sealed, freed;
+byte holders = OLD_SET, sealed, freed, name_holders;
 
 /* What has taken effect. */
 byte chosen_successor;
@@ -93,13 +93,13 @@ inline read_answers(mask, claimant) {
     :: else
     fi
   }
-  /* If the three members name three successors, the first member's wins. */
+  /* If the three members name three successors, the owner's choice wins, or else the first member's. */
   read_set = (read_stage == NEW -> NEW_SET : OLD_SET); votes = 0; first_vote = NONE;
   for (witness : 0 .. WITNESS_COUNT - 1) {
     if
     :: mask & sealed & holders & read_set & BIT(witness) ->
        votes = votes | BIT(stored_successor[witness]);
-       first_vote = (first_vote == NONE -> stored_successor[witness] : first_vote)
+       first_vote = (first_vote == NONE || (name_holders & BIT(witness)) -> stored_successor[witness] : first_vote)
     :: else
     fi
   }
@@ -125,10 +125,11 @@ end:
   :: d_step { IS_RECIPIENT(w) && counter -> accept_update(w); stored_counter[w] = 1;
        counter_acknowledgements = counter_acknowledgements | BIT(w) }
   :: d_step { IS_RECIPIENT(w) && named_successor != NONE -> accept_update(w); stored_successor[w] = named_successor;
-       name_acknowledgements = name_acknowledgements | BIT(w) }
+       name_holders = name_holders | BIT(w); name_acknowledgements = name_acknowledgements | BIT(w) }
   /* The checkpoint that copies the ledger. */
   :: d_step { IS_RECIPIENT(w) && stage == JOINT -> accept_update(w);
        stored_counter[w] = counter; stored_successor[w] = named_successor;
+       name_holders = name_holders | (named_successor << w);
        joint_acknowledgements = joint_acknowledgements | BIT(w) }
   /* One claimant suffices to miss the counter. */
   :: CLAIM(1) :: CLAIM(2) :: CLAIM(3)

@@ -28,9 +28,6 @@ struct DamagedRecordTest : testing::Test, ShardCluster {
     EXPECT_TRUE(is_active_on(1, node));
     ASSERT_TRUE(wait_until_same_child(1, peer));
     EXPECT_NE(get_sa_id(1), old_sa_id);
-    for (const proto::TunnelCommands& commands : nodes[node].received_messages) {
-      EXPECT_THAT(commands.DebugString(), Not(testing::HasSubstr(std::to_string(old_sa_id))));
-    }
   }
 
   TestPeer& peer = connect_tunnel(1);
@@ -42,12 +39,19 @@ struct DamagedRecordTest : testing::Test, ShardCluster {
 TEST_F(DamagedRecordTest, PlacementCostsTheChildSa) {
   damage_record(state.placements.get_condition(1));
   expect_new_child_on(0);
+  for (const proto::TunnelCommands& commands : nodes[0].received_messages) {
+    EXPECT_THAT(commands.DebugString(), Not(testing::HasSubstr(std::to_string(old_sa_id))));
+  }
 }
 
+// The standby may have taken over, so it is offered the old SA, and only it can report the loss.
 TEST_F(DamagedRecordTest, NodeCostsTheChildSasOfItsTunnels) {
+  ASSERT_EQ(nodes[0].activation_epochs.size(), 1);
+  const Spi old_spi = nodes[0].activation_epochs.begin()->first;
   nodes[0].is_paused = true;
   damage_record(state.nodes.get_condition(get_worker(0).owner));
   expect_new_child_on(1);
+  EXPECT_FALSE(nodes[1].activation_epochs.contains(old_spi));
 }
 
 TEST_F(DamagedRecordTest, TunnelKeepsItsRecordsUntilItIsDiscarded) {

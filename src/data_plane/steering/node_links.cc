@@ -243,6 +243,9 @@ std::vector<proto::LinkLoss> NodeLinks::list_link_losses() const {
     loss.set_loss_ratio(node.loss.get_loss_ratio());
     loss.set_is_lossy(node.loss.is_lossy());
   }
+  // The order of nodes_ differs between processes, and a simulation must repeat exactly.
+  std::ranges::sort(losses, {},
+                    [](const proto::LinkLoss& loss) { return to_owner_id(loss.owner()); });
   return losses;
 }
 

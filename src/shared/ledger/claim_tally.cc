@@ -83,20 +83,21 @@ std::optional<SealedTenure> ClaimTally::find_result() const {
   return SealedTenure{successor, merge_entries()};
 }
 
-// If every member has voted and no successor has a write quorum, then neither the owner nor a
-// claimant has chosen one, and every claimant that hears all members makes the same choice.
+// If every member has voted and no successor has a seal quorum, no claimant has won, and every one
+// that hears all members makes the same choice. The owner may have committed its own.
 TenureId ClaimTally::resolve_split(std::uint64_t set_id) const {
   const proto::WitnessSet* set = find_set(set_id);
-  if (set == nullptr || set->witnesses().empty()) return 0;
-  std::map<TenureId, std::size_t> vote_counts;
+  if (set == nullptr) return 0;
+  TenureId successor = 0;
   for (const proto::Witness& witness : set->witnesses()) {
     const Answer* answer = find_answer(witness);
-    if (answer == nullptr || answer->successor == 0 ||
-        ++vote_counts[answer->successor] >= get_write_quorum(set->witnesses_size())) {
-      return 0;
-    }
+    if (answer == nullptr || answer->successor == 0) return 0;
+    const auto own_entry = answer->entries.find(0);
+    const bool is_named_by_owner =
+        own_entry != answer->entries.end() && own_entry->second.first.outbound_limit != 0;
+    if (successor == 0 || is_named_by_owner) successor = answer->successor;
   }
-  return find_answer(set->witnesses(0))->successor;
+  return successor;
 }
 
 const ClaimTally::Answer* ClaimTally::find_answer(const proto::Witness& witness) const {

@@ -32,7 +32,7 @@ class ClaimTally {
   // Returns the members of the sets whose answers are incomplete, or lack a set that is needed.
   [[nodiscard]] std::vector<NodeAddress> list_missing_witnesses() const;
   // Returns nullopt until a seal quorum of each set of the latest LedgerAuthority among the answers
-  // names one successor, or three members have each named another.
+  // names one successor, or every member of a single set has voted.
   [[nodiscard]] std::optional<SealedTenure> find_result() const;
 
  private:

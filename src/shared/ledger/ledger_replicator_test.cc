@@ -222,6 +222,27 @@ TEST_F(LedgerReplicatorTest, ThreeClaimantsWithOneVoteEachAgreeOnceTheyHearEvery
   }
 }
 
+TEST_F(LedgerReplicatorTest, TwoClaimantsThatSplitASetOfTwoAgree) {
+  set_witnesses(make_set(1, {0, 1}));
+  raise_marks(1);
+  loop.run_for(1ms);
+  EXPECT_FALSE(claim_tenure({1}, /*claimant=*/11).has_value());
+  EXPECT_FALSE(claim_tenure({0}, /*claimant=*/10).has_value());
+  for (const TenureId claimant : {10, 11}) {
+    EXPECT_EQ(claim_tenure({0, 1}, claimant).value().successor, 10);
+  }
+}
+
+TEST_F(LedgerReplicatorTest, SuccessorThatTheOwnerHasCommittedToOneOfTwoWitnessesWinsASplit) {
+  set_witnesses(make_set(1, {0, 1}));
+  ASSERT_TRUE(wait_until_settled(1));
+  set_paused({0}, true);
+  LedgerReplicator& replicator = owner.modify_replicator();
+  replicator.raise_outbound_limit(replicator.open_entry({test_tenure, 0}), 30);
+  ASSERT_TRUE(wait_for_commit(1ms));
+  EXPECT_EQ(claim_tenure({0, 1}, /*claimant=*/10).value().successor, 30);
+}
+
 TEST_F(LedgerReplicatorTest, ClaimDoesNotReplaceTheSuccessorThatTheOwnerHasNamed) {
   set_witnesses(make_set(1, {0, 1, 2}));
   LedgerReplicator& replicator = owner.modify_replicator();

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "shared/common/proto_conversion.h"
+#include "shared/common/tenure.h"
 
 namespace ipsecgw {
 
@@ -147,6 +148,10 @@ void FakeNode::apply_acquire(const proto::AcquireCommand& command) {
         record_id != tunnel.command.sa_set().record_id() && record_id != command.lost_record_id();
     tunnel.missing_record_id = is_missing ? record_id : 0;
     if (tunnel.missing_record_id == 0) tunnel.phase = proto::TUNNEL_PHASE_ACTIVE;
+    if (tunnel.phase == proto::TUNNEL_PHASE_ACTIVE && has_lost_counters(command)) {
+      tunnel.command.set_lineage(
+          make_tenure_id(to_worker_id(command.worker()), command.tunnel_index(), command.epoch()));
+    }
   }
   if (tunnel.phase == proto::TUNNEL_PHASE_ACTIVE) {
     ledger_[{command.tunnel_index(), command.epoch()}] = tunnel.command.sa_set().record_id();
@@ -156,6 +161,17 @@ void FakeNode::apply_acquire(const proto::AcquireCommand& command) {
     if (child.parameters().origin().lineage() != tunnel.command.lineage()) continue;
     activation_epochs.emplace(child.parameters().inbound_spi(), command.epoch());
   }
+}
+
+// Whether a predecessor is lost, and no later one has been active.
+bool FakeNode::has_lost_counters(const proto::AcquireCommand& command) const {
+  bool is_lost = false;
+  for (const proto::CounterSource& source : command.predecessors()) {
+    is_lost = source.is_lost() ||
+              (is_lost && !find_node_(to_owner_id(source.worker().owner()))
+                               .ledger_.contains({command.tunnel_index(), source.epoch()}));
+  }
+  return is_lost;
 }
 
 std::uint64_t FakeNode::find_named_record(const proto::AcquireCommand& command) const {

@@ -49,6 +49,7 @@ class FakeNode {
   void handle_commands(const Member& sender, const proto::TunnelCommands& commands);
   void apply_acquire(const proto::AcquireCommand& command);
   [[nodiscard]] std::uint64_t find_named_record(const proto::AcquireCommand& command) const;
+  [[nodiscard]] bool has_lost_counters(const proto::AcquireCommand& command) const;
   [[nodiscard]] bool collect_counters(const proto::AcquireCommand& command,
                                       const proto::CounterSource& source);
 
