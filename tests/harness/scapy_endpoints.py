@@ -5,6 +5,7 @@ the other end sent only if the gateway was exactly one hop.
 """
 
 import os
+import select
 import socket
 import time
 from collections.abc import Iterator
@@ -26,6 +27,7 @@ MAX_DATAGRAM_SIZE = 65535
 SA_INIT_REQUEST_FIELDS = bytes([33, 0x20, 34, 0x08])  # First payload, version, exchange and flags.
 # What follows the SPIs in a response with INVALID_MAJOR_VERSION (RFC 7296, section 2.5).
 VERSION_REFUSAL = bytes.fromhex("29202220 00000000 00000024 00000008 00000005")
+IKE_RETRANSMISSION_SECONDS = 10
 VXLAN_INNER_MTU = 1450  # Over IPv4 and Ethernet.
 IPV6_VXLAN_INNER_MTU = 1430
 
@@ -131,7 +133,12 @@ class ScapyPeer:
                             else reassemble_packet(self, max_fragment_size=self.inner_mtu))
 
     def _send_ike_request(self, request: bytes) -> bytes:
+        """Retransmit as any device does: a front end drops IKE while its controllers stall."""
         self.socket.send(self._ike_prefix + request)
+        for _ in range(int(self.socket.gettimeout() or 0) // IKE_RETRANSMISSION_SECONDS - 1):
+            if select.select([self.socket], [], [], IKE_RETRANSMISSION_SECONDS)[0]:
+                break
+            self.socket.send(self._ike_prefix + request)
         response = next(self._answer_liveness_checks(self.socket))
         self._responses.add(response)
         return response.removeprefix(self._ike_prefix)
