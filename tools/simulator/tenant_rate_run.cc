@@ -86,7 +86,10 @@ RunResult run_tenant_rates(Simulation& simulation,
       to_seconds(rate_burst_duration) + 2 * 8 * rate_test_packet_size / peak_rate;
   const double burst_ratio = shared_rate == 0 ? 0 : move_count * burst_seconds / 30;
   cluster.trace.count_event("runs under a tenant's peak rate");
-  if (first_rate < (peak_rate > rate_test_bit_rate ? 0.995 : 0.95) * allowed_rate ||
+  // A rate is measured in whole packets. At 8 kbit/s, one packet in 15 s is 0.7%.
+  const double rate_resolution = 8.0 * rate_test_packet_size / 15;
+  if (first_rate + rate_resolution <
+          (peak_rate > rate_test_bit_rate ? 0.995 : 0.95) * allowed_rate ||
       (first_rate + second_rate) / 2 > (1.1 + burst_ratio) * allowed_rate) {
     cluster.trace.report_violation(
         "peak rate",
