@@ -99,6 +99,7 @@ LossJudge::LossyNodes LossJudge::collect_lossy_nodes(std::size_t node_count) con
       node.reporter_count += static_cast<int>(is_much_higher(link.loss_ratio(), common_loss));
       node.failure_domain = descriptor.failure_domain();
       node.is_referenced = references_.is_referenced(owner);
+      node.owner = owner;
     }
   }
   return nodes;
@@ -108,9 +109,15 @@ void LossJudge::end_drains(const LossyNodes& nodes) {
   const Duration current_time = reports_.liveness.get_observed_time();
   bool has_loss_moved = false;
   for (auto& [name, drain] : drains_) {
+    // A node that rejoins has new links, whose measurement starts again.
+    if (!drain.owner.is_zero() && !state_.is_owner_active(drain.owner)) {
+      drain.owner = {};
+      drain.report_time = current_time + timings_.idle_measurement_time;
+    }
     const auto node = nodes.find(name);
     if (node == nodes.end() || node->second.reporter_count == 0) continue;
     drain.report_time = current_time;
+    drain.owner = node->second.owner;
     if (node->second.is_referenced) drain.reference_time = current_time;
     drain.failure_domain = node->second.failure_domain;
   }
@@ -144,7 +151,7 @@ void LossJudge::start_drains(const LossyNodes& nodes) {
              drain.report_time - drain.reference_time < timings_.idle_measurement_time;
     };
     if (std::ranges::none_of(drains_, blocks_drain)) {
-      drains_[name] = {current_time, current_time, node.failure_domain};
+      drains_[name] = {current_time, current_time, node.failure_domain, node.owner};
     }
   }
 }

@@ -39,11 +39,13 @@ class LossJudge {
     int reporter_count = 0;  // Front ends for which its link is much worse than most.
     std::string failure_domain;
     bool is_referenced = false;
+    OwnerId owner;
   };
   struct Drain {
     Duration report_time{};     // The latest at which its link was much worse than most.
     Duration reference_time{};  // The latest at which it had a tunnel.
     std::string failure_domain;
+    OwnerId owner;  // Whose link was measured.
   };
   using LossyNodes = std::map<std::string, LossyNode>;
 
