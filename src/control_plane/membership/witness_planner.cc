@@ -87,6 +87,14 @@ std::optional<proto::WitnessSet> WitnessPlanner::plan_proposal(const proto::Node
   WitnessSelection selection = complete_members(healthy_members, owner);
   if (has_unheard_candidate_ && std::cmp_less(selection.members.size(), latest.witnesses_size()))
     return std::nullopt;
+  // A new scheduler may not have heard the tie-breaker that should replace a draining member.
+  const LivenessTimings& timings = reports_.liveness.get_timings();
+  if (!is_healthy && !has_proposal(record) &&
+      selection.tolerance != FaultTolerance::failure_domain &&
+      reports_.liveness.get_observed_time() <
+          timings.node_status_interval + timings.status_margin) {
+    return std::nullopt;
+  }
   if (may_rebalance && is_healthy && absl::c_is_permutation(selection.members, healthy_members))
     replace_one_way_member(selection, owner);
 
