@@ -11,6 +11,9 @@ namespace {
 constexpr int suspicion_timeout_factor = 10;
 // Each try of a dead candidate takes failure_timeout, so the owner gives up on a domain early.
 constexpr int max_suspicions_per_domain = 2;
+// A worker reports only the silence of its members, and workers learn of a plan at different times,
+// so each new target can cause the next. This bounds the changes within one failure_timeout.
+constexpr int max_target_change_count = 16;
 
 IncarnationId get_witness_id(const proto::Witness& witness) {
   return to_incarnation_id(witness.incarnation());
@@ -49,7 +52,10 @@ bool WitnessSelector::update_plan(std::uint64_t settled_generation,
       completed_proposal_generation_ = record_.proposed_witness_set().generation();
     }
   }
-  if (auto target = select_target(); target && !has_same_members(*target, plan.target())) {
+  if (current_time >= change_window_end_time_) target_change_count_ = 0;
+  if (auto target = target_change_count_ < max_target_change_count ? select_target() : std::nullopt;
+      target && !has_same_members(*target, plan.target())) {
+    if (target_change_count_++ == 0) change_window_end_time_ = current_time + failure_timeout;
     target->set_generation(++last_generation_);
     // Workers that have not left the settled set then stay, and copy nothing.
     *plan.mutable_target() = has_same_members(*target, settled_set_) ? settled_set_ : *target;

@@ -57,6 +57,8 @@ class WitnessSelector {
 
   proto::WitnessPlan plan_;
   std::uint64_t last_generation_ = 0;
+  int target_change_count_ = 0;  // In the window that ends at change_window_end_time_.
+  TimePoint change_window_end_time_;
   proto::WitnessSet settled_set_;
   std::set<IncarnationId> used_witnesses_;  // The members of every set that a worker may be on.
   std::uint64_t completed_proposal_generation_ = 0;
