@@ -1,5 +1,6 @@
 #include "control_plane/membership/loss_judge.h"
 
+#include "control_plane/membership/node_records.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -8,6 +9,12 @@ namespace {
 // A front end's ratios are estimates, so loss counts as located only well above the other links'.
 bool is_much_higher(float loss_ratio, float reference_ratio) {
   return loss_ratio > 2.5F * reference_ratio;
+}
+
+// A joining node counts, so that it is drained before it can get a tunnel.
+bool is_live_owner(const ClusterState& state, const OwnerId& owner) {
+  const proto::NodeRecord* record = state.nodes.find_record(owner);
+  return record != nullptr && is_live(*record);
 }
 
 // Returns a loss ratio that more than half of the links of a front end reach.
@@ -93,7 +100,7 @@ LossJudge::LossyNodes LossJudge::collect_lossy_nodes(std::size_t node_count) con
     const float common_loss = find_common_loss(report.status, node_count, /*needs_verdict=*/false);
     for (const proto::LinkLoss& link : report.status.link_losses()) {
       const OwnerId owner = to_owner_id(link.owner());
-      if (!link.is_lossy() || !state_.is_owner_active(owner)) continue;
+      if (!link.is_lossy() || !is_live_owner(state_, owner)) continue;
       const proto::NodeDescriptor& descriptor = state_.nodes.find_record(owner)->node();
       LossyNode& node = nodes[descriptor.name()];
       node.reporter_count += static_cast<int>(is_much_higher(link.loss_ratio(), common_loss));
@@ -110,7 +117,7 @@ void LossJudge::end_drains(const LossyNodes& nodes) {
   bool has_loss_moved = false;
   for (auto& [name, drain] : drains_) {
     // A node that rejoins has new links, whose measurement starts again.
-    if (!drain.owner.is_zero() && !state_.is_owner_active(drain.owner)) {
+    if (!drain.owner.is_zero() && !is_live_owner(state_, drain.owner)) {
       drain.owner = {};
       drain.report_time = current_time + timings_.idle_measurement_time;
     }
