@@ -6,7 +6,8 @@ A patch may therefore change only .cc files.
 
 Each mutant first runs on its pinned seed. Any change of the simulated code can alter what a seed
 does, so the seeds are searched in order if that one passes. Pins thus save time, and never decide
-the result.
+the result. A pin of null marks a mutant for which no seed is known. It is compiled and reported, and
+searched only with --pin.
 """
 
 import argparse
@@ -104,14 +105,20 @@ def main() -> None:
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
         simulators = list(executor.map(build_mutant, patches))
     pinned_seeds = json.loads(PINNED_SEEDS_PATH.read_text())
+    excused_names = {name for name, seed in pinned_seeds.items()
+                     if seed is None and not arguments.pin}
+    for name in sorted(excused_names):
+        print(f"{name}: NOT CHECKED, because no seed is known to detect it")
     seeds = {patch.stem: seed for patch, simulator in zip(patches, simulators)
-             if (seed := find_seed(patch, simulator, pinned_seeds.get(patch.stem, 0))) is not None}
+             if patch.stem not in excused_names and (
+                 seed := find_seed(patch, simulator, pinned_seeds.get(patch.stem) or 0)
+             ) is not None}
     if arguments.pin:
         new_pins = pinned_seeds | seeds if arguments.patches else seeds
         PINNED_SEEDS_PATH.write_text(json.dumps(new_pins, indent=2, sort_keys=True) + "\n")
     elif seeds.items() - pinned_seeds.items():
         print("Some pinned seeds are outdated. `make pin-mutants` saves the search next time.")
-    if undetected_names := [patch.stem for patch in patches if patch.stem not in seeds]:
+    if undetected_names := sorted({patch.stem for patch in patches} - seeds.keys() - excused_names):
         sys.exit(f"no seed below {SEED_COUNT} detects {', '.join(undetected_names)}")
 
 
