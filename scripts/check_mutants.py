@@ -6,8 +6,8 @@ A patch may therefore change only .cc files.
 
 Each mutant first runs on its pinned seed. Any change of the simulated code can alter what a seed
 does, so the seeds are searched in order if that one passes. Pins thus save time, and never decide
-the result. A pin of null marks a mutant for which no seed is known. It is compiled and reported, and
-searched only with --pin.
+the result. A pin of null marks a mutant for which no seed is known. It is compiled and reported,
+and searched only with --pin.
 """
 
 import argparse

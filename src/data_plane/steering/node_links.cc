@@ -171,8 +171,12 @@ TimePoint NodeLinks::poll_nodes(SteeringTable& table, TimePoint current_time) {
 void NodeLinks::introduce_frontend(const proto::FrontendRecord& frontend) {
   proto::FailurePoll message;
   *message.add_new_frontends() = frontend;
-  for (const auto& [owner, node] : nodes_)
-    write_failover_message(port_, node.workers.front(), message);
+  // The order of nodes_ differs between processes, and the simulator compares datagrams.
+  std::set<OwnerId> owners;
+  for (const auto& [owner, node] : nodes_) owners.insert(owner);
+  for (const OwnerId& owner : owners) {
+    write_failover_message(port_, nodes_.at(owner).workers.front(), message);
+  }
 }
 
 void NodeLinks::probe_for_loss(const OwnerId& owner, TimePoint current_time) {
