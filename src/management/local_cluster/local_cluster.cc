@@ -266,7 +266,7 @@ Expected<void> LocalCluster::signal_process(std::string_view name, int signal_nu
   ASSIGN_OR_RETURN(Manifest manifest, Manifest::load(directory_));
   ASSIGN_OR_RETURN(const ProcessRecord* process, manifest.find_process(name));
   ASSIGN_OR_RETURN(const ProcessHandle handle, ProcessHandle::open(process->identity));
-  if (!handle.is_running())
+  if (!handle.is_running() || is_exiting(process->identity))
     return make_error(ErrorCode::failed_precondition, "{} has exited", name);
   if (!handle.send_signal(signal_number)) return make_system_error("pidfd_send_signal");
   return {};
