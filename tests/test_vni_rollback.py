@@ -18,7 +18,7 @@ from harness.cluster import (CLOUD_HOST, CLOUD_PREFIX, IPSECGW, OFFICE_HOST, OFF
                              Cluster, Resource, make_network_options, make_tunnel_options)
 from harness.ike_initiator import InitiatorConfig
 from harness.loopback_site import LoopbackSite
-from harness.process import TIMEOUT_SECONDS, run_in_background, wait_until
+from harness.process import run_command, TIMEOUT_SECONDS, run_in_background, wait_until
 from harness.routed_site import VTEP_SUBNET, RoutedSite
 from harness.scapy_endpoints import (MAX_DATAGRAM_SIZE, ScapyPeer, ScapyVtep, build_udp_packet,
                                      open_loopback_socket)
@@ -307,8 +307,10 @@ def test_rollback_to_an_earlier_generation_discards_its_sas(
         return read_log(cluster, "frontend-1").count("accepting IKE")
 
     def has_discarded_sa() -> bool:
-        return cluster.try_command("tenant show in-copy") and "wait to reconnect" in " ".join(
-            cluster.run_json("cluster show")["unready_reasons"])
+        """The controller restarts when it discards the SAs, which ends a request."""
+        command = [IPSECGW, "cluster", "show", "--state-dir", cluster.state_directory]
+        return (cluster.try_command("tenant show in-copy")
+                and "wait to reconnect" in run_command(command, check=False).stdout)
 
     cluster = new_cluster
     cluster.run_json("cluster up", nodes=1, controllers=1, frontends=1)
