@@ -22,7 +22,7 @@ PYTEST := $(AS_ROOT) env PYTEST_DEBUG_TEMPROOT=/dev/shm \
 .PHONY: acceptance audit bench bench-build interop interop-build
 .PHONY: installable-files install package previous-release
 .PHONY: quick-lint clang-tidy release-build release-test asan-build asan-test end-to-end-build
-.PHONY: tsan-build guest-image openssl strongswan
+.PHONY: asan-long-test tsan-build guest-image openssl strongswan
 ifndef ALLOW_PARALLEL
 .NOTPARALLEL:
 endif
@@ -46,16 +46,19 @@ package: openssl installable-files
 	rm -rf build/package
 	cpack --config build/release/CPackConfig.cmake -B build/package
 
-# The steps that only need CPU time run at once. The end-to-end tests then have the machine alone.
+# The steps that only need CPU time run at once. The end-to-end tests then have the machine alone,
+# apart from the one core of the long unit tests.
 test:
 	scripts/install-packages.sh build test package interop
 	@mkdir -p build && rm -f $(STEP_DURATIONS)
-	@$(MAKE) --jobs ALLOW_PARALLEL=1 $(PARALLEL_CHAINS) && $(MAKE) step-end-to-end-test; \
+	@$(MAKE) --jobs ALLOW_PARALLEL=1 $(PARALLEL_CHAINS) \
+	  && $(MAKE) --jobs ALLOW_PARALLEL=1 $(FINAL_CHAINS); \
 	  status=$$?; cat $(STEP_DURATIONS); exit $$status
 
 # Each chain is a series of steps that share a build directory.
 PARALLEL_CHAINS := release-chain asan-chain tsan-chain third-party-chain
-.PHONY: $(PARALLEL_CHAINS)
+FINAL_CHAINS := end-to-end-chain long-test-chain
+.PHONY: $(PARALLEL_CHAINS) $(FINAL_CHAINS)
 
 release-chain:
 	@$(MAKE) ALLOW_PARALLEL= $(addprefix step-,release-build package simulation-mutants \
@@ -69,6 +72,12 @@ tsan-chain:
 
 third-party-chain:
 	@$(MAKE) ALLOW_PARALLEL= step-openssl step-strongswan
+
+end-to-end-chain:
+	@$(MAKE) ALLOW_PARALLEL= step-end-to-end-test
+
+long-test-chain:
+	@$(MAKE) ALLOW_PARALLEL= step-asan-long-test
 
 # `make build` only warns if it cannot have an OpenSSL with ML-KEM.
 openssl:
@@ -106,7 +115,7 @@ clang-tidy: test-packages build $(TIDY_PLUGIN)
 $(TIDY_PLUGIN): scripts/skip_system_headers.cc
 	clang++ -std=c++17 -shared -fPIC -isystem $$(llvm-config-14 --includedir) $< -o $@
 
-unit-test: release-test asan-test
+unit-test: release-test asan-test asan-long-test
 
 release-build: test-packages
 	cmake --preset release
@@ -117,8 +126,14 @@ asan-build: test-packages
 	cmake --build --preset asan
 
 # The tests of the direct path load BPF programs, which needs root.
-release-test asan-test: %-test: %-build
-	$(AS_ROOT) ctest --preset $* --parallel $$(nproc)
+release-test: release-build
+	$(AS_ROOT) ctest --preset release --parallel $$(nproc)
+
+asan-test: asan-build
+	$(AS_ROOT) ctest --preset asan --parallel $$(nproc) --label-exclude long
+
+asan-long-test: asan-build
+	$(AS_ROOT) ctest --preset asan --label-regex long
 
 simulator: test-packages build
 	cmake --build --preset release --target ipsecgw-sim
@@ -181,8 +196,10 @@ acceptance: test-packages build \
 	cd tests && $(AS_ROOT) $(PYTHON) -B -m acceptance $(SCENARIOS) $(DATA_PATH_OPTION)
 
 audit: test-packages build
-	cd tests && $(AS_ROOT) $(PYTHON) -B -m audit local $(if $(SEED),--seed $(SEED)) \
-	  $(if $(DATA_PATH),-- $(DATA_PATH_OPTION))
+	cd tests && for faults in $(or $(FAULTS),processes outages); do \
+	  $(AS_ROOT) $(PYTHON) -B -m audit local --faults $$faults $(if $(SEED),--seed $(SEED)) \
+	    $(if $(DATA_PATH),-- $(DATA_PATH_OPTION)) || exit; \
+	done
 
 bench-build: build
 	scripts/install-packages.sh test bench

@@ -48,6 +48,11 @@ An entry describes the code of its time, and the [manual](../README.md#documenta
 - [The clock by which SAs age](lifetime-clock.md)
 - [gRPC's timers on the monotonic clock](monotonic-waits.md)
 - [Listeners that no client can fill](listener-limits.md)
+- [Controllers for 400,000 tunnels](controller-scale.md)
+- [Loading a large store, and starting without one](snapshot-ranges.md)
+- [A warm second scheduler](warm-standby.md)
+- [Drains beside other changes](sliced-drains.md)
+- [Route changes in large networks](route-edits.md)
 
 ## IKE and devices
 
@@ -70,6 +75,13 @@ An entry describes the code of its time, and the [manual](../README.md#documenta
 - [Devices after a restore or repair that discards every SA](reconnection-after-discarded-sas.md)
 - [Post-quantum keys](post-quantum.md)
 - [Routers' configurations are templates](device-templates.md)
+
+## BGP and RADIUS
+
+- [A BGP session that survives its controller](bgp-tcp.md)
+- [What a BGP session accepts, and how fast](bgp-routes.md)
+- [Learned routes, and the channel that brings BGP to a shard](learned-routes.md)
+- [Sign-in against the tenant's RADIUS server](radius.md)
 
 ## The packet path
 
@@ -94,6 +106,7 @@ An entry describes the code of its time, and the [manual](../README.md#documenta
 - [Nodes probe the path MTU](path-mtu-probes.md)
 - [The vector fast path](vector-fast-path.md)
 - [Nodes and front ends on DPDK](dpdk-ports.md)
+- [Where the DPDK path's time goes](bypass-tuning.md)
 - [Tenant isolation does not depend on what the store remembers](isolation-without-the-store.md)
 
 ## Capacity and rates
@@ -103,6 +116,7 @@ An entry describes the code of its time, and the [manual](../README.md#documenta
 - [Placement, and keeping the scheduler's tasks short](placement-policy.md)
 - [Placement under measured load](placement-under-load.md)
 - [Autoscaler](autoscaler.md)
+- [The forecast of the load](load-forecast.md)
 - [Strict reservation or overcommit](overcommit.md)
 - [Shared commitments](shared-commitments.md)
 - [Deciding when and what to shed](overload-control.md)
@@ -129,6 +143,8 @@ An entry describes the code of its time, and the [manual](../README.md#documenta
 
 - [One description of each API resource](api-resources.md)
 - [API work on the controllers' event loop](api-under-load.md)
+- [The index of tunnel lists](list-index.md)
+- [The connection log](connection-log.md)
 - [Per-tunnel traffic totals](traffic-totals.md)
 - [Usage records](usage-records.md)
 - [One definition for each setting](role-settings.md)
@@ -146,7 +162,9 @@ An entry describes the code of its time, and the [manual](../README.md#documenta
 - [The deterministic simulator](deterministic-simulator.md)
 - [Checking every packet in bounded memory](history-checker.md)
 - [Auditing the promises](promise-audit.md)
+- [Installing and upgrading on a clean system](clean-installation.md)
 - [Generating load without privilege](load-generator.md)
+- [Laptops and BGP routers in the load tool](regional-scenarios.md)
 - [Injecting faults into real processes](fault-injection.md)
 - [Fuzzing and ThreadSanitizer](fuzzing.md)
 - [Correctness in `make test`, wall-clock limits in `make acceptance`](test-split.md)
@@ -158,11 +176,14 @@ An entry describes the code of its time, and the [manual](../README.md#documenta
 - [400 nodes and 60,000 tunnels on one machine](full-scale.md)
 - [Testing on separate machines](separate-machines.md)
 - [Work that grows as a product of limits](products-of-limits.md)
+- [0.5.0 against 0.4.0 and the baseline](comparison-of-0.5.0.md)
+- [Figures of earlier releases](figures-of-earlier-releases.md)
 
 ## Reviews
 
 - [Which documented limits are faults](caveat-review.md)
 - [Review of the checks that changed after 0.2.0](check-review.md)
+- [Attempts to break the features of 0.5.0](breaking-0.5.0.md)
 - [Conformance review](conformance-review.md)
 - [Limits and leads on the packet path that break no promise](packet-path-limits-review.md)
 - [The scenarios on 0.4.0](acceptance-of-0.4.0.md)

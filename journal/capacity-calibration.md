@@ -110,6 +110,52 @@ were between 77% and 87% of what the survivors forward without loss, in one run.
 One tunnel of 1 Gbit/s each way in 1,400-byte packets is at the limit: it was admitted, and its move to a node that stated 11% less was refused. 5 Gbit/s is refused, although a
 worker forwards 8 in runs. Admitting it needs a commitment that obliges the tunnel to send runs, and a meter that enforces it. Neither is built.
 
+## The fast path and DPDK
+
+A node on DPDK used the direct path's calibration, and a front end the relay's: about 100 kpps and 30 kpps. The direct one read its packets from a socket, which no direct worker does.
+Packets now come from memory, after `clflush`: a read-only ring on the direct path, and owned buffers on DPDK, where the ledger stays in memory too.
+A port with `net_af_packet` keeps the kernel's calibration. All figures are CPU time on a 32-vCPU EPYC VM with a load average of 35 to 70, one run each.
+
+| ns per packet | Measured on the real programs | Calibrated, with the factor |
+|---|---|---|
+| DPDK worker on memif, mixed, 2,000 and 15,000 tunnels | 425, 467 | 260 with a factor of 1.5, and 530 with 3 |
+| The same, one tunnel, 1,400 bytes | 450, at 2.2 Mpps without loss | 710 with 3 |
+| DPDK front end, the same three cases | 195, 249, 192 | 340, 340, 540 |
+| Direct worker in a local cluster, saturated: 64, 1,400, and 774 to 1,400 bytes | 2,700, 3,500, 3,900 | 3,100, 3,700, 3,600. It was 4,000, 5,000, 4,800 |
+
+- The first guess for DPDK, 1.5, sold 2.7 Mpps of a worker that saturated at 2.4. The driver and the cache misses cost per packet, so the factors are now 2.6 per packet and 1.5 per byte.
+  By calculation that sells 70% of the saturation rate with 15,000 tunnels. With 3, the largest tunnel was 5.4 to 5.5 Gbit/s.
+- The DPDK front end's calibration runs the `PacketRouter`, which has the same steering function. `PortSteering` needs a TAP interface and a resolved neighbor.
+- The direct path first used the median batch, times 1.3 as in the table. It refused 1 Gbit/s on the busy machine, because the factor counted the busy hardware threads a second time.
+  The median took 2.2 to 2.9 µs, and the fastest of 15 batches 1.8 to 2.0 µs on every node. An idle start would give about that too, whatever the load is later.
+  So it uses the fastest, times 1.35 per packet and 2 per byte: 2,330 to 2,640 ns and about 0.5 ns a byte, on 12 nodes. Three starts of three admitted 1 Gbit/s.
+- That leaves no margin on a machine with twice as many busy threads as cores. There a worker delivered those 230 kpps without loss or runs, and saturated at 250.
+- On the idle machine, 1.35 oversold. `full_direct_pool` sold 305 kpps for each survivor, which saturated at about 270, and commitments got 91.5%. The factor is now 1.7, which sold 233 kpps and kept P5 with the workers 96% busy.
+  A plain gigabit was then at the limit: one start admitted it, and one refused it. So the default packet rate assumes 1,400 bytes above 100 Mbit/s, which gives 105,000 packets/s, and 9% less than AWS at 1.25 Gbit/s.
+  That was not enough: `gigabit_tunnel` was admitted in one of six starts, while the hypervisor stole up to 2 cores. The gigabit needs a cheaper worker, not another factor.
+
+**The kernel is 84% of a local direct worker**, and 54% is the software interrupt of the veth pair's other end, which routes and delivers the packet on the sender's core.
+So 5 Gbit/s without GSO needs over three cores there, and `large_tunnel.yaml` is refused. RPS or threaded NAPI would move that work away. Neither was built: their queues
+hold 1,000 and 256 packets, which a worker that was descheduled would overflow. A physical card has no such cost, so the direct calibration probably understates it.
+
+### A plain gigabit
+
+| Cause | Change |
+|---|---|
+| 250,000 packets/s each way | 115,000 by default. The rule gives AWS's 140,000 for 1.25 Gbit/s, and changes nothing up to 100 Mbit/s. Stored commitments have their packet rate, and keep it |
+| The default ciphers reserve AES-CBC with SHA-512, which adds 1.1 µs to that tunnel's packet | A new tunnel omits AES-CBC where it could never be admitted with it. A threshold on the rate would have broken requests that work with a configured capacity |
+
+### The link as a second budget
+
+The link's time was a floor on the CPU costs, divided between the workers. So eight workers on 10 Gbit/s refused any tunnel above 512 Mbit/s.
+
+| Option | Verdict |
+|---|---|
+| A check of the node in each planner | Admission, moves, repairs, shares and the reserve search would each have to remember it |
+| The link is one more `WorkerReservation`, to which each worker forwards its changes and checks (chosen) | Every planner gets it, with the failure reserve. Only the reserve search copies reservations, and so also copies links |
+
+Measured load is in units of a worker's cost, so each load report also gives the ratio of the link's utilization to that. The 10 Gbit/s that every veth pair reports is now ignored.
+
 ## Correction while running
 
 | Signal | Verdict |

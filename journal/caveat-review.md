@@ -41,7 +41,7 @@ A clear refusal past a stated limit is not a fault. Nor is a missing feature, a 
 | A device moved by MOBIKE after it had answered the gateway's IKE rekey, and the controller died before that answer | Loss of the session | The rekey is also repeated to the new address, a bounded number of times |
 | A relay front end saturated in `frontend_loss.yaml` | Wrong result (P3, P5) | It [admits a fifth less](frontend-admission.md), and the generator no longer has it wake a thread for each packet |
 
-## Faults that remain open
+## Faults that remained open then
 
 | Caveat | Verdict and reason | What remains |
 |---|---|---|
@@ -89,3 +89,35 @@ A clear refusal past a stated limit is not a fault. Nor is a missing feature, a 
 | `ETag` can differ between releases, and changes when a secret is encrypted again | A 412 changes nothing and asks for a new read, and a tag never matches wrongly. Release 0.2.0 hashes fields that it does not know in another order |
 | Absent features, deviations from the RFCs, and untested devices | Stated in `compatibility.md` |
 | What the simulator, the load generator and ThreadSanitizer do not cover | Limits of the evidence, not of the gateway |
+
+## The review for 0.5.0
+
+Every page of the manual was reread with the same question, except those about tests and results. The tables above were not updated: [the known issues](../docs/known-issues.md) list what is open today.
+
+| Caveat | Verdict | Result |
+|---|---|---|
+| `apply --prune` took `tunnels:` for `[]`, and a renamed resource stayed deleted if its creation failed | Loss. Reproduced | [Fixed](bugs/prune-lost-resources.md) |
+| `cluster wait` did not wait for a lost node | Wrong result. Reproduced | [Fixed](readiness.md). `test_wait_fails_while_a_node_is_lost` |
+| Removed RADIUS servers got no Stop | Loss. Reproduced | [Fixed](radius.md), also for a deleted endpoint. `RemovedServerGetsEachStopAndCanDisconnectNothing` |
+| The `store` commands asked only the members for the generation | Wrong result. Reproduced | [Fixed](store-generations.md). `test_store_commands_learn_of_the_repair_from_a_controller` |
+| `tunnel diagnose` failed a silent VTEP if another answered | Wrong result, because a working router may be silent. Reproduced | It is `unknown`, and named. `test_vtep_that_answers_no_probe_is_named_but_not_failed` |
+| A wider static prefix admits sources that another tunnel has learned | Wrong result within one tenant's network | [Open](bugs/covering-tunnel-sends-from-learned-prefix.md) after an attempt |
+| A controller's death loses entries of the connection log | Loss | [Open](bugs/connection-log-loses-entries-with-its-controller.md) after an attempt |
+| A record of totals that is cut to one byte reads as empty | No longer true: [format 3](record-checksums.md#store-format-3) finds it damaged | Removed |
+| A node's death loses all its unstored counts while the store is down | No longer true: controllers keep [copies](usage-copies.md) | Corrected |
+| Two rare [resets of a BGP session](bgp-tcp.md#what-remains) | Each needs several faults, and the device connects again | The manual lacked the first |
+
+These caveats are new since the first review, and are not faults:
+
+| Caveat | Reason |
+|---|---|
+| Without `bgp_allowed_prefixes`, a device can announce a part of another office's prefix | That is how BGP selects routes, within one tenant's network |
+| Transit to a learned prefix within a route to a VTEP goes by that VTEP | Transit is off by default, and the packet follows a route that the tenant has set |
+| A dead device's own prefixes stay until its hold time | A cost in time, which the device chooses |
+| The outer name of PEAP, TTLS and TLS is not authenticated | Only the server sees the inner one, and its `User-Name` is used |
+| A RADIUS Stop lacks the last seconds of traffic, and a restore into an empty store sends none | The first is the stated age of totals, and usage has that traffic. In the second, the sessions' records are gone |
+| A tenant's `peak_rate` drifts without a scheduler; a surge passes for 0.5 s | The setting is off by default, and commitments hold |
+| The relay has no protection from floods | A stated assumption of P5. An inventory selects the direct path |
+| An export without `--secrets` omits keys | That is its purpose, and nothing is deleted |
+| A restarted front end forwards a contested VNI until its suspension arrives | It needs lost writes and a restart, and the manual's procedure keeps front ends stopped |
+| DPDK's limits | The path is off by default |

@@ -131,3 +131,18 @@ names of both versions. It ran the tests that it repaired, and the audit (`promi
 | And on `bulk`? | This gateway's links carry a run as one GSO frame in both directions. AF_XDP cannot, so `ipsec-secgw` gets single frames. The ratio includes that offload, and needs a network that keeps runs together |
 | Are trials hidden? | No. Each is printed and is in `summary.json`. A figure comes from the first of up to 14 falling loads that counts for 0.7 s and then for 3 s, so it may not count every time |
 | Do the ratios follow their definitions? | Yes. The worker from memory runs its witnesses on its own thread, so it pays for the ledger's code but not for its system calls |
+
+## Third review: seven checks that changed for 0.5.0
+
+A language model that wrote none of them read these changes since 099c18d, and ran the tests that it added. Nobody reviewed its repairs.
+
+| Change | Verdict | Repair |
+|---|---|---|
+| The rekey of a laptop's first child is no renegotiation if a fault fell in its sign-in, or in the 3 s before | Sound for that fault, because P3 covers only acknowledged tunnels. But it also excused a rekey that a fault caused minutes later | A fault over 3 s after the sign-in ends the exemption |
+| `session_monitor.cc` checks only a record's first proposal | As strict. A later proposal meets a first copy only if the standby was named after the first proposal, which the rule permits. `commit_before_copy` fails on a first proposal | |
+| `measure_store_writes` omits the usage status | Weaker. Nothing would have noticed a scheduler that rewrites that record all the time | `IdleClusterWritesTheUsageStatusOnceAnHour` |
+| The heap check of `store-outage` omits the checkers' records | The bound is stricter, because mapped blocks now count. But it freed the IKE monitor's IVs just before the store returns, when an old record is most likely to repeat one | The monitor keeps them, and the check subtracts the size of its table |
+| Mutants with a `Test:` line | As strict for the product: the test must pass without the patch and fail with it, and a filter that matches nothing fails. `cut_off_scheduler_evicts`, `return_while_unreachable` and `reused_index_without_vni_check` no longer show that random runs reach their defects | None. Each change of the simulated code invalidated their seeds |
+| `controller_outage_witnesses` no longer kills the node | Weaker. The step was wrong, because the killed witnesses could hold standbys. But then no real standby took over from witnesses that the store never knew | `test_replaced_witnesses.py` spares the standby, and replays a packet that only those witnesses recorded. It has one tunnel and no time limit |
+| `noisy_neighbor` has 14 flood threads | As strict. The flood's rate and its minimum are the same | |
+| `noisy_neighbor` names the direct path | Weaker on purpose. The relay lost its flood filter, and P5 no longer covers floods there (`guarantees.md`) | None |

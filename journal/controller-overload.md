@@ -80,8 +80,8 @@ runs above, and covers neither a laptop's sign-in nor a change of the minute in 
 ## The queues
 
 A controller handles heartbeats, membership and the steps of moves and failovers as they arrive. Other work waits in one queue
-per class, and the queues take turns of 4 ms: `ike_sa_init`, other `ike` messages, `routed_ike` messages on their way to a shard,
-`admin` changes, `load` summaries, and API requests.
+per class, and the queues take turns of 4 ms: `ike_sa_init`, `ike_auth`, other `ike` messages, `routed_ike` messages on their way to a shard,
+`sign_in` requests to the scheduler, `admin` changes, `load` summaries, and API requests.
 
 | Condition | Effect |
 |---|---|

@@ -34,14 +34,36 @@ The worker therefore empties the rings at each poll into a queue of buffer handl
 
 Workers pass each other the datagrams that the card's hash has put into the wrong queue. `rte_flow` rules would save that, but no available device could test them.
 
-### Steering on the forwarder's thread
+### Steering threads
 
-The front end runs `steering_function.h` on its one packet thread, on a mirror of the tables with one cache line for each tunnel.
-An end marker then follows the packets in the same transmit queue, and needs no fence. Several threads would need the BPF program's fence and tables with concurrent readers.
+The front end runs `steering_function.h` on a mirror of the tables with one cache line for each tunnel. At first one thread did that, with one ring.
+
+| Option for several threads | Result |
+|---|---|
+| Several processes, each on a virtual function | It was the only way. The routers must then spread the flows, and each process keeps a whole table |
+| A copy of the table for each thread | Not built. A flood of many flows would get its commitment and its limit once for each thread |
+| Tables without locks, as in the kernel | Not built. It needs hash tables with concurrent readers, and deferred frees |
+| **One table under a reader-writer lock, taken once for each batch** | Chosen. The forwarder holds it for a whole series of changes. Meters are shared, and a lost update lets one packet more pass |
+
+The lock is also most of the fence: after a change, every batch that has read the old target is queued. An end marker then waits until each other queue has handed
+its frames to its ring, and for 500 µs more. Each thread takes 256 link counters at a time, and gives up a range that the worker would soon refuse.
+Other threads pass IKE and probes to the forwarder through a bounded inbox. Each status passes through all threads, so one that hangs is noticed.
 
 On af_packet, sending a packet costs far more than dropping it, and a flood of excess packets overflowed the front end's own ring: committed tunnels got 12%.
-So a front end that cannot empty its rings drops excess packets. The next run gave 50%. Both ran on an overloaded machine, and were invalid, so the gain is not established.
-Dropping all excess lost the probes of light tunnels in `chaos.yaml`, just as replays came in a burst. Each tunnel now has an allowance for each backlog.
+So a front end that cannot empty its rings drops excess packets. Dropping all excess lost the probes of light tunnels in `chaos.yaml`, just as replays came in a burst,
+so each tunnel has an allowance for each backlog. The backlog was 4 ms, until a burst cost a half-idle front end 0.007% of a benchmark's packets. It is now 8 ms.
+
+In `noisy_neighbor.yaml` the limit then was the flood itself, because its senders copy each frame into a ring under that ring's lock. No committed packet was lost in these runs:
+
+| Rings | Sending threads | Flood, million packets/s | `flood_read_ratio`, at least 2 |
+|---|---|---|---|
+| 1 | 8 | 0.66 | 0.37 |
+| 4 | 8 | 2.27, 2.07 | 1.72, 1.80 |
+| 4 | 14 | 2.75 | 1.97 |
+| 6 | 14 | 2.79, 2.99, 2.83 | 2.01, 2.09, 2.09 |
+
+A local front end therefore has six. A card has no such lock, but no software can keep a flood above the threads' rate from overflowing its rings. That needs the card's own
+meters, which no available device has.
 
 ### Frames from before the start
 
@@ -55,6 +77,7 @@ The module wraps `setsockopt()`, and lets the kernel choose the ID.
 ### Sleep by timer
 
 Neither memif nor af_packet has receive interrupts in 22.11. The poll interval doubles from `batch_interval` to 1 ms while nothing arrives.
+A witness [follows the period of its rounds](bypass-tuning.md).
 
 ### Local clusters
 

@@ -94,4 +94,6 @@ A node with two workers calibrated 6.8 Gbit/s whatever its link. On a TAP device
 
 The front ends of a machine share its interfaces, and none knows at its start how many will follow. Each divides the speed by
 its watchdog index plus one. Some index among N siblings is at least N - 1, and admission treats all as the weakest, so no record
-has to change later. Roles or groups that share an interface do not know of each other.
+has to change later. Groups that share an interface do not know of each other.
+
+The link has since become [a second budget](capacity-calibration.md#the-link-as-a-second-budget).

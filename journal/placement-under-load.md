@@ -56,3 +56,9 @@ Twice a second each node reports the offered load of each worker and of its 64 b
 The scheduler moves the smallest tunnel that removes the whole excess, or else the largest one, and repeats. A moved
 tunnel then stays for ten evaluations. A tunnel that fills a worker by itself stays, and its neighbors leave. Load that
 fits is never evened out.
+
+## Loads of 400,000 tunnels
+
+Each summary visited every tunnel of its node, to give each unnamed one an equal part of the remaining load. With 4,000 tunnels on a node that took 1,383 µs.
+Those tunnels now share one total for each worker. A tunnel has a load of its own only while summaries name it or it moves, and takes its part along when it leaves.
+A summary takes 56 µs, in one run of `scheduler_benchmark` for each version. The nodes' messages did not change: they already had a total and the 64 busiest tunnels of each worker.

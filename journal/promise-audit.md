@@ -321,3 +321,93 @@ A fault can also hit a drained node or the idle front end, and then shows nothin
     kept steering to it. Its backlog had a copy of a packet that only its successor had seen, so it took the source for the peer's new port.
     Outbound packets now wait until the new endpoint's mark commits, which a failed owner's never does (`SendsToANewEndpointOnlyAfter...`).
     Sending to the former endpoint meanwhile was rejected, because after a real NAT rebinding those packets would be lost.
+
+## The fifth audit: zones, outages, rollbacks, BGP and laptops
+
+| Choice | Reason |
+|---|---|
+| A BGP speaker of its own, with the kernel's TCP behind a TUN interface | Its segments pass through the audit's peer, so the record has them, and the time at which each change left. BIRD's would be inside strongSwan's SAs, whose keys the checker lacks |
+| Four routers and four laptops, each in its own tenant with the same addresses | A route or a lease that leaks between tenants then changes which packets arrive |
+| The faults of a sequence stay until its end, and each has its own 3 s | That is how the manual states P3 for zones and outages. The repair must lose nothing |
+| Rollbacks follow the last change through the API | Every acknowledged change is then in the copy of the disks, so the final reads still check it |
+| Devices reconnect 4 s after the restored cluster has a scheduler | It stands for their dead peer detection. Until then, their packets and replays reach the old state |
+| `make test` keeps the former workload (`--static-only`) | A busy machine delays the audit's own Python by up to a second, which the limit on route changes does not allow |
+
+### The promises of 0.5.0
+
+"Audit" means that the record of `make audit` is checked against the promise, on each data path. A test is the only evidence for the others.
+
+| Promise | Source | Checked by |
+|---|---|---|
+| P1: no sequence number or IV is used twice, through any faults and rollbacks | Brief, `guarantees.md` | Audit: every ESP packet and IKE message. Not above 2^32 |
+| P2: no duplicate and no accepted replay, through the same | The same | Audit: every arrival, with transit and inside pings |
+| P6: no packet reaches another tenant | README | Audit: content, VNI and port of every packet, with equal prefixes, pools and identities |
+| P3: 3 s and no renegotiation when a process is killed, paused or cut off | Brief | Audit, `processes` |
+| The same for a zone and then a node | `guarantees.md` | Audit, `outages` |
+| The same without a store quorum, for nodes in turn, a front end, and every controller but the last. Rekeys go on | `store-outage.md` | Audit, `outages` |
+| The same for one node without controllers | `guarantees.md` | Audit, `outages` |
+| P1 to P6 for laptops | `guarantees.md` | Audit, with certificates |
+| P4: loss under 0.1% and throughput within 10%, in moves and drains during rekeys | Brief | Audit, in bins of 500 ms. The scenarios have 100 ms and higher rates |
+| P5: committed packets arrive, and concurrent requests exceed no quota | Brief | Audit, without overload. `full_pool.yaml` and `noisy_neighbor.yaml` have that |
+| Tunnels return after a crash of everything, without a handshake | `guarantees.md` | Audit, `processes` |
+| After a rollback, tunnels work at the latest when their devices reconnect | `guarantees.md` | Audit, `outages`, with no, some and all processes restarted |
+| Acknowledged changes last, reads are linearizable, a refusal changes nothing, a retry applies once | `api.md` | Audit, also through outages and the loss of a zone |
+| A BGP session and its routes outlast moves, deaths and store outages | `bgp.md` | Audit: no reset, P3 to P5 on a learned route, and equal bytes in every retransmission |
+| A route change applies within 1 s, also without the store. A source needs a route | `bgp.md` | Audit: packets from and to a prefix that comes and goes |
+| The gateway advertises the network's routes and no others | `bgp.md` | Audit, without transit. `test_bgp.py` has transit |
+| A revoked user, certificate, prefix or token stops at once. A lease has one holder | `remote-access.md`, `security.md` | Audit |
+| A token sees only its tenant. No log has a key | `security.md` | Audit |
+| Changes are refused without a quorum, or in a full store | `store-outage.md` | `test_store_faults.py`. The audit's clients only repeat them |
+| An outdated controller completes no handshake | `store-outage.md` | `test_outdated_controller.py` |
+| Route selection, filters, quotas, malformed and flooding BGP peers, IPv6 | `bgp.md` | `test_bgp.py`, `test_bgp_routes.py` |
+| Nodes answer BGP keepalives without controllers | `bgp.md` | `test_bgp_faults.py`. The audit's outage is shorter than a hold time |
+| Passwords, lockouts, groups, probes of sessions, roaming | `remote-access.md` | `test_remote_access.py`, `test_session_conflicts.py`, `test_radius.py`, `test_roaming.py` |
+| RADIUS sign-ins survive a controller. Accounting and Disconnect | `radius.md` | `test_radius.py` |
+| Operators' rights, the audit log, secrets at rest, core dumps | `security.md` | `test_tenant_access.py`, `test_security.py`, `test_core_dumps.py` |
+| A VNI reaches no other tenant after lost writes | `security.md` | `test_vni_rollback.py` |
+| An unverified address gets a limited amount | `security.md` | `test_address_change.py` |
+| Lossy links, outside links, clock jumps, backups and restores | `guarantees.md` | `degradation.yaml`, `test_outside_links.py`, `test_system_clock.py`, `test_store_backup.py` |
+| The profiles work on Windows, macOS and iOS. DPDK works on a physical card | | Nothing, as the manual says |
+
+### Findings
+
+The first three runs of `outages`, one on each data path, all failed at the same moment: the end of the partition of a zone that had a controller and a front end.
+
+22. **A controller that returned from the partition failed tunnels over from placements that were 12 s old.** Its front end learned of the failed nodes by UDP, and told it
+    before its TCP connections had resumed. The new tenures had no counters, so one to three tunnels got new child SAs and lost up to 2 s. Only a controller that had just
+    started waited for the nodes' inventories. Now one that has heard under half of the nodes waits 3 s, or for the store (`PartitionEndTest`).
+    The first version waited only if the report came before the nodes' statuses, and one of ten partitions still replaced a child SA.
+    Repeating the first audit was rejected: each connection first delivers its queued statuses, whose digests match the old placements.
+23. **One tunnel then lost every inbound packet for 30 s,** until a front end failed. That controller had given its front end another worker for an epoch that the others
+    had already activated. The activated placement won in every mirror, but the front end took only later epochs, and no command follows an activation.
+    It now follows an activation of its own epoch too (`ActivePlacementReplacesAnotherWorkerOfItsEpoch`). The record does not show a front end's table, so this cause
+    was inferred from the code: only that front end's share was lost, through four rekeys.
+24. **The zone's front end reopened with its old table,** and lost packets for 0.15 s. The [chaos scenario](bugs/slow-failover-in-chaos.md) has the same bug.
+25. **Two effects of a busy machine on the audit itself.** At a load average of 170, its peer answered rekeys a second late and refused those that crossed its own, so lost child SAs
+    were replaced 6 s after overlapping faults. And an UPDATE waited a second in the TUN interface. A route change is now timed from when it leaves.
+26. **A client of the audit ended a run** when it chose to drain a tunnel that had no node during its failover. It now skips that tunnel.
+27. **Open: without the store, a node that [receives nothing](bugs/node-without-input-without-a-scheduler.md) keeps its tunnels.** The audit's store outage now leaves that one fault to the known issue's test.
+28. **A mistake of the audit.** It required a route change to apply between two faults while every controller was down, which the manual excludes.
+29. **Another.** After a rollback with every process restarted, one device's handshake timed out in two of three runs, although the capture has the gateway's response after 12 and 22 ms.
+    The device never retransmitted, because ESP packets kept its `recv()` from timing out. They had probably also filled its socket's buffer, which dropped the response. It now retransmits by the clock.
+
+### Runs
+
+They shared 32 cores with other work, at load averages of 110 to 280. No run violated P1, P2 or P6, or the API's history. "Too few" means that a slow host left a count of cases below its minimum.
+
+| Seed | Faults | Path | Code | Worst outage, s | Verdict |
+|---|---|---|---|---|---|
+| 501 | `processes`, without routers and permanent laptops | Relay, direct, DPDK | Before the fixes | 1.17, 0.45, 0.98 | Too few; finding 25 and too few; passed |
+| 502 | `processes` | Relay | The same | 0.99 | Finding 25 |
+| 502 | `outages` | Relay | The same | 30 | **Failed:** findings 22 to 24 |
+| 503 | `outages` | Direct, DPDK | The same | 2.1, 1.3 | **Failed:** finding 22 |
+| 504 | Five partitions of a zone | Relay | 22 and 23 fixed | 1.02 | **Failed:** finding 24. No child SA was replaced |
+| 504 | The same | Relay | All three fixed | 0.70 | No loss at any repair. Finding 26 |
+| 506 | `outages` | Direct | The same | 0.69 | **Passed** |
+| 506 | `processes` | DPDK | The same | 0.38 | **Passed** |
+| 507 | `outages` | Relay | The same | 1.30 | No violation, but too few uses of tokens |
+| 508 | `processes` | Direct | The same | 0.35 | **Passed** |
+| 508 | `outages` | DPDK | The same | 18 | **Failed:** findings 27 and 28 |
+
+**The checker can fail.** Seven changes to the record of seed 503 each caused a violation: a second delivery after a rollback, a laptop's sequence number used again, a packet
+in another VNI, a reset of a BGP session, a foreign route, inverted route changes, and a tenant that was missing after a rollback.

@@ -19,6 +19,8 @@ Only the last was built.
 Controllers need no record, because their role files list them. `cluster up` can start fewer members than the last time, so it waits for
 `is_operational`, which has the earlier meaning, and compares the members with what it started.
 
+A lost node leaves the cluster ready, because the others still have their reserve. `cluster wait` waits for it anyway: as the gate between restarts, it let a script stop one node after another while none returned.
+
 Store members have no record either, and requests succeed without a minority of them. Each controller therefore polls the status of every
 member in its role file twice a second. etcd's member list would not do, because it still lists a member that is down. A full store was
 also ready, although it refuses every change.

@@ -49,3 +49,22 @@ Draining 125 of 1,000 simulated nodes in three requests took 8.1 s, against 0.2 
 tunnels and fallbacks on nodes that the later requests drain, so those rewrite assignments that are still queued. Each such change
 opened a new serial transaction, at one round trip of 2.5 ms for every few tunnels. It now joins the last batch unless that one
 has the same key. The drain takes 1.5 s. Fallbacks were also concentrated between the two runs, and the gains were not separated.
+
+## Sign-ins beside ending sessions
+
+A sign-in writes four keys, so a transaction holds 15. The end of a session was a serial change, which made each transaction that had one wait for all others.
+In `scheduler_benchmark`, with 10 ms of store latency, 5,000 sign-ins a second fell to 1,628 once 2,000 sessions a second ended.
+
+| Option | Verdict |
+|---|---|
+| Collect the endings for 250 ms | Not built. Each collection still empties the pipeline twice, and a sign-in that needs the address waits |
+| Larger transactions | etcd's default limit is 128 operations |
+| Let the end of a disconnected session commute with creations | Chosen. Any successor would close that session, so a creation that is stored first exceeds a quota or capacity only until then |
+
+All 5,000 that the benchmark offers now pass. The limit of transactions in flight rose from 4 to 8 in the same run, but it does not apply to serial ones.
+Other updates and deletions are still serial, and each costs the sign-ins behind it two round trips.
+
+A waiting sign-in was repeated every 100 ms, at 2 KB each time. The scheduler now keeps it, and retries it when one of its user's sessions answers or ends.
+The sender's interval doubles up to 1 s. That gain was not measured.
+
+After a node's death, sign-ins stalled for about 12 s. The likely cause is the throttle of the message backlog, which every record of the failover renewed. It now ends after 1 s. That gain was not measured either.

@@ -2,7 +2,7 @@
 
 On one machine no link has a delay, no disk loses power, and a dead process answers with a reset. The network available for
 a test gave each machine one address and dropped every other, so neither a shared gateway address nor an address per device
-was possible. [Results](../docs/results.md#separate-machines) describes the machines and has the main table.
+was possible. [Figures of earlier releases](figures-of-earlier-releases.md#separate-machines) describes the machines and has the main table.
 
 ## Design
 
@@ -165,3 +165,24 @@ also moved a tunnel with 10,000 packets/s and a 32-packet window 20 times. All t
 | 6 | 16,000 | 193 | 0 | 291 | 3.9 |
 
 All paths had about the same delay, so these runs do not show whether unequal paths need a guard time in a move.
+
+## Three zones with delay
+
+**Question.** On one machine, a seal's round trip takes microseconds, and a killed process keeps its unsynced writes. Do a failover without the store and controllers, and the loss of a zone and then of a node,
+stay within 3 s when the zones are 10 ms apart and the failed machines lose power? The smallest cluster that answers it has a control machine, a front end and two nodes in each of three zones, and one machine for the load.
+
+**Method.** 13 VMs: a store member with a controller, a front end and two nodes in each zone, with 2 to 3 vCPUs each, and a generator with 8. The zones had a round trip of 10 ms between them.
+The relay carried 1,800 tunnels and 6,000 mixed packets a second, with both batching intervals at 1 ms and capacities set by hand. About 400 tunnels were probed in each fault, and replays followed it.
+A machine failed by being cut off, and lost power 4 s later, so no reset or ICMP error announced it. The control machines only lost power. All machines restarted on their disks before the run ended.
+
+| Outage, ms | First run | Second | Third | An earlier commit |
+|---|---|---|---|---|
+| A zone | 516 | 670 | 628 | 472 |
+| Another node, 17 s later | 160 | 373 | 432 | 215 |
+| Every controller and store member | 0 | 0 | 109, by delay alone | 0 |
+| A node, 17 s later | 447 | 574 | 584 | 580 |
+
+**Answer.** Yes. Every run kept P1, P2, P3, P5 and P6, renegotiated nothing, and lost no packet outside an outage, also when the machines returned. The median delay was 17 to 21 ms, and the baselines were 34 to 100 ms.
+The runs did not choose which zone had the leaders, and say nothing about the direct path.
+
+One attempt failed in the generator: `expect_fault` with `node` lists that node's tunnels through the API, which was down. The runs without controllers therefore probe a random quarter of the tunnels, and judge the others by their traffic.

@@ -43,7 +43,7 @@ A first model with five records passed 45 million states without ending. So did 
 | The owner sends the copy, and the standby keeps two | Datagrams between nodes are authenticated but not encrypted, and a record can have hundreds of kilobytes | The controller sends it over TLS, which costs a round trip. Two controllers can now both send one, so the standby prunes by version |
 | The name and the new counters share a round | A round can span datagrams. A sealed ledger could have the counters of an SA that its record lacks, and the successor would count that SA as deleted | Two rounds if the record adds an SA, and otherwise one |
 | A recovered record gets a new ID and loses the gateway's pending request | The device may have answered that request. It would repeat its response to a new request with the same message ID, and the two ends would derive different keys | The record stays as it is. The request's origin names the lost lineage, so its child SA carries nothing |
-| A lost record ends the lineage | The usual cause is a commit that no controller saw finish, and the device then has exactly the older record | The counters stay, and a liveness check follows |
+| A lost record ends the lineage | The usual cause is a commit that no controller saw finish, and the device then has exactly the older record | The counters stay, and the child SAs are rekeyed |
 | The response never waits for the store | An audit killed the whole cluster, and one tunnel came back on an IKE SA that later stopped. The stored record was probably one exchange old, which 0.4.0 excluded | It waits up to 0.5 s for a reachable store. The commit is the same in an outage |
 | An SA's serial number is the store's revision | That stands still in an outage, so the second rekey was at the deletion watermark | It is also above the record's version |
 | The handshake history evicts by revision | For the same reason, a tunnel refused its 18th handshake of an outage | It remembers the last 16 of the present revision |
@@ -52,6 +52,27 @@ Three mechanisms became unnecessary: the record by which a repair of the store c
 A damaged stored record no longer costs a handshake, because the owner's has a higher version.
 
 The first child SA of a handshake that a fault interrupts is still rekeyed. Its keys depend only on IKE_SA_INIT, and a recovered record does not show whether another lineage has started them.
+
+## A record that is older than the device's state
+
+An audit crashed the whole cluster between a commit and its write to the store. The recovered session sent a rekey with a message ID that the device had answered.
+The device repeated its response, the two ends derived different keys, and the tunnel showed `up` with a dead child SA. After an unstored rekey of the IKE SA, the tunnel stayed down until the device gave up.
+
+| Option | Verdict |
+|---|---|
+| Wait for the store before each datagram | It only narrows the window, because an outage has no store |
+| Skip message IDs | A device ignores every ID but the next |
+| Try the following IDs in turn | Their number is unknown, and none helps after a rekey of the IKE SA |
+| A new handshake for every recovered tunnel | Laptops cannot respond to one, and it costs every tunnel for a fault of a few |
+| One answered request before any key exchange, and a handshake after 7 s of silence | Chosen. It costs one exchange for each recovered tunnel. The request shares the commit that discards the child SAs, and the answer needs none |
+
+A record names the lineage under which it was made, so every controller sees that it has been recovered. Timers wait until the owner has confirmed the record, or an overdue rekey would be first.
+The silent IKE SA stays beside the handshake, because the device may only be unreachable. If the counters survive and the record does not, the child SAs are rekeyed too: the device may have replaced them.
+
+The device's own message IDs are in doubt too. The simulator replayed a rekey that a lost record had answered, and the gateway sent under the device's SPI with new keys.
+A child SA that the device requests is therefore rekeyed at once, until a request names a child SA from after the recovery. Refusing such requests until a rekey of the IKE SA would have cost every tunnel a key exchange.
+
+A first version let the check leave before the tunnel was steered. It overtook a held IKE_AUTH response, and its 7 s ran while the device could not answer.
 
 ## Not modelled
 

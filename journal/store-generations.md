@@ -27,6 +27,10 @@ The setting alone was not enough, because the default lost acknowledged changes.
   A reported repair binds until every member answers without it. Its disks are then gone, and a report that bound forever would need every process to stop at once.
 - **A survey at the start.** If a member is silent, a new controller serves no API until the front ends in its data have connected, or for 5 s. Tunnels do not wait for that.
 
+The `store` commands used to ask only the members. With the repaired members down, `store backup` then saved the lost members' data, although a running controller knew better.
+If a member is silent, a command now connects to each controller for its report. It also asks a member that answers late for its generation, which it used to accept unchecked.
+A controller that is still waiting for its store does not listen, so only `store_generation` covers that case.
+
 The store's ID is needed because a number alone would let a disk of a store that was repaired once outrank a new store, which was created after every disk was lost.
 
 A repair from a majority of the disks stays in its etcd cluster, so the number is written once there is a quorum. A lost member's newer log then no longer outranks the repaired members at the next start.

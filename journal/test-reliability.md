@@ -18,6 +18,8 @@ the median to 2%, and the sum to 5% for the other tables. The old limit correspo
 The other assertions compared samples by index, which a slow sampler bunches, and needed a sample at the peak of the pages in
 use. They now pair samples by etcd's compaction count, and bound the file by the records and the history that it must hold.
 
+The scenario lasted 28 s, in which a slow machine completes fewer rekeys and compactions than the statistics need. It now runs until the controllers have counted 3,000 rekeys and etcd 15 compactions.
+
 ## The demo on two cores
 
 The demo violated P4 in 4 of 10 runs on two cores, without loss. The cluster used 1.2 of them before the generator, and in
@@ -89,6 +91,9 @@ The same runs revealed a [crash at exit](bugs/crash-at-exit.md), which could fai
 `test_field_case_12_large_packets_are_never_lost_silently[direct-6]` once could not bind an address that it had just added. Even on loopback, an IPv6 address is tentative until a kernel worker has run.
 While other processes created namespaces, 6 of 300 such binds failed, and none with `nodad`. The tests now add their IPv6 addresses with that flag.
 
+Two later unit tests of `ProbeSockets` lacked the flag, and failed in 42 of 698 runs on a busy machine. The flag also only permits the bind: the same worker adds the local route, without which the address receives nothing.
+`PrivateNetwork::run_commands` therefore waits for that route after every script, and 323 of 323 runs passed. A first attempt waited for any host route. It failed in 6 of 380 runs, because a /128 address has its prefix route at once.
+
 ## Independence from the machine's speed
 
 Tests that forbid loss ran with the default `failure_timeout`, under which a stall of 150 ms evicts a node. Nodes calibrated their capacity, and the order of tests that share a cluster varied.
@@ -111,3 +116,22 @@ Two tests depended on chance:
 |---|---|---|
 | The scenario `partitions` on the direct path | Its minimum outage needs traffic on the cut link between one node and one front end. In 1 of 12 runs there was none, probably because the hash sent every flow to the other front end | A second fault cuts a link of the other front end. In 14 runs, 6 of the 28 faults lost next to nothing, never both of one run |
 | `test_restore_reserves_the_vni_of_a_removed_network` | A paused node that is still a member delays a VNI's release only if it hosts the tunnel | The test waits for the eviction before the restore. It passed 6 of 6 runs |
+
+## A rekey collision in the audit's peer
+
+`test_short_audit_finds_no_violation[direct]` once lost every inbound packet of one tunnel after the crash of the whole cluster. The gateway and the audit's peer had rekeyed
+the same child at once, and the gateway's response overtook its request. The peer saw no collision, and accepted a rekey of the child that it had just replaced. The gateway then waited for
+the peer to delete its redundant child, which has no keys after a crash, while the peer kept sending on it.
+
+The peer now refuses such a request, as RFC 7296 requires in sections 2.8.1 and 2.25.1. In an experiment that forced this order in every rekey by the gateway, the former peer
+caused 55 violations in one run, and the present one none in 244 collisions.
+
+## A second event after 5 s
+
+`tests/test_tunnel_events.py` required one failure for each misconfigured device, and so had to finish within 5 s of the handshake. The gateway then requests the missing child itself, and the device's
+refusal is another event. The tests now ignore that refusal. With a delay of 12 s, the former version failed and the present one passes.
+
+## A tenant's enforced rates
+
+`test_only_operator_sets_rates` compared a tenant before and after refused changes, and failed once because `enforced_max_committed_rate` had fallen by 250 kbit/s. That field uses a free capacity that is up to a second old,
+so the first read still lacked a recent commitment. Tests that require an unchanged tenant now compare every field but the two enforced rates, which `test_apply.py` checks with a wait.

@@ -23,6 +23,9 @@ Counts are then lost only if the node and every controller with its latest copy 
 
 Only reports of one hour are merged. A merge across hours would keep some of its results out of the next merge, and one range could no longer describe what is replaced.
 
+The first version assumed that an outage stops the scheduler. One that outlasted it kept asking, so nothing was merged: a node with 2,000 busy tunnels would reach its 16 MB limit in about 12 minutes, and then send no more copies.
+A successor read that backlog at 16 KB every 2 s, and 64% of the usage was still missing 45 s after a 310 s outage. The scheduler now asks for nothing once its writes have failed for 3 s, and reads backlogs at 1.6 MB/s in all.
+
 Copies are sent always, not only in outages. Otherwise a node that died in an outage's first seconds would lose what the scheduler had received and not yet stored, which is up to 25 s.
 
 ## The clock

@@ -34,6 +34,7 @@ UTF-8, so UTF-16 is converted first. The price is that `::/0` needs quotes insid
 | **An empty list** | Scalars refuse it, and lists and sections are empty |
 
 An explicit `null` still means an omitted field, as the API documents. In a file of declarations, a null secret is refused.
+There, a top-level key without a value is null, because [`apply --prune`](bugs/prune-lost-resources.md) must tell it from `[]`.
 
 ## Errors
 

@@ -3,6 +3,7 @@ description: >-
 duration: 12s
 expect_overload: true
 
+# The relay must read a flood to drop it. This also runs with --data-path dpdk.
 cluster: {data_path: direct}
 
 groups:
@@ -24,8 +25,9 @@ groups:
     traffic: {packet_rate: 20 kpps}
 
 events:
-  # The second flood starts after the front ends have forgotten the first.
-  - {at: 1s, every: 6s, repeat: 2, action: flood, group: flood, factor: 2.1, duration: 4s}
+  # The second flood starts after the front ends have forgotten the first. On DPDK, each sender
+  # also copies its packets into the front end's rings.
+  - {at: 1s, every: 6s, repeat: 2, action: flood, group: flood, factor: 2.1, duration: 4s, threads: 14}
 
 minimums:
   tunnel_count: 42

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: build-guest-image.sh OUTPUT_DIRECTORY
-# Writes vmlinuz and initramfs.cpio: a QEMU guest with kernel ESP, strongSwan, Libreswan and
+# Writes vmlinuz and initramfs.cpio: a QEMU guest with kernel ESP, BIRD, strongSwan, Libreswan and
 # OpenIKED. Packages that conflict with this machine's are unpacked instead of installed. All other
 # files are this machine's, from the groups [test] and [interop] of packages.txt.
 set -euo pipefail
@@ -27,13 +27,13 @@ kernel_version=${kernel_package#linux-image-}
 depmod --basedir kernel "$kernel_version"
 modprobe --dirname "$PWD/kernel" --set-version "$kernel_version" --config /dev/null \
   --show-depends --all virtio_pci virtio_net virtio-rng tun vfio-pci sha512_generic ctr drbg \
-  ghash-generic gcm seqiv echainiv authenc authencesn xfrm_user af_key esp4 |
+  ghash-generic gcm seqiv echainiv authenc authencesn xfrm_user xfrm_interface dummy af_key esp4 |
   awk '$1 == "insmod" && !seen[$2]++ { print $2 }' | while read -r module; do
   install -D "$module" "root/modules/${module##*/}"
   echo "/modules/${module##*/}" >> root/modules/order
 done
 
-programs=(/usr/lib/ipsec/charon /usr/sbin/swanctl /usr/bin/{certutil,pk12util} /bin/ip
+programs=(/usr/lib/ipsec/charon /usr/sbin/{swanctl,bird} /usr/bin/{certutil,pk12util} /bin/ip
   /usr/lib/ipsec/plugins/libstrongswan-{random,nonce,openssl,kdf,pem,pkcs1,pkcs8,x509}.so
   /usr/lib/ipsec/plugins/libstrongswan-{kernel-netlink,socket-default,vici}.so
   /usr/lib/x86_64-linux-gnu/{libsoftokn3.so,libfreeblpriv3.so,libgcc_s.so.1}

@@ -6,8 +6,8 @@ A patch may therefore change only .cc files.
 
 Each mutant first runs on its pinned seed. Any change of the simulated code can alter what a seed
 does, so the seeds are searched in order if that one passes. Pins thus save time, and never decide
-the result. A pin of null marks a mutant for which no seed is known. It is compiled and reported,
-and searched only with --pin.
+the result. A defect that random runs rarely reach has a line `Test: PROGRAM FILTER` instead. That
+GoogleTest case must pass without the patch, and fail with it.
 """
 
 import argparse
@@ -37,8 +37,18 @@ def find_batch_command(source: str) -> str:
     return str(command)
 
 
-def find_link_command() -> list[str]:
-    line = subprocess.check_output(["ninja", "-t", "commands", "-s", "bin/ipsecgw-sim"],
+def find_test(patch: Path) -> tuple[str, str] | None:
+    """Return the program and the filter of the patch's `Test:` line."""
+    match = re.search(r"^Test: (\S+) (\S+)", patch.read_text(), re.MULTILINE)
+    return (match[1], match[2]) if match else None
+
+
+def get_program_name(patch: Path) -> str:
+    return test[0] if (test := find_test(patch)) else "ipsecgw-sim"
+
+
+def find_link_command(program_name: str) -> list[str]:
+    line = subprocess.check_output(["ninja", "-t", "commands", "-s", f"bin/{program_name}"],
                                    cwd=BUILD_DIRECTORY, text=True)
     return [word for word in shlex.split(line) if word not in (":", "&&")]
 
@@ -50,7 +60,7 @@ def run_compiler(command: list[str], output: Path) -> None:
 
 
 def build_mutant(patch: Path) -> Path:
-    """Returns the path of a simulator that has the defect."""
+    """Returns the path of a simulator or test program that has the defect."""
     directory = ROOT / "build/mutants" / patch.stem
     sources = re.findall(r"^\+\+\+ b/(\S+)", patch.read_text(), re.MULTILINE)
     for source in sources:
@@ -64,10 +74,19 @@ def build_mutant(patch: Path) -> Path:
     for batch_command, output in zip(batch_commands, objects):
         compiler, *arguments = shlex.split(batch_command)
         run_compiler([compiler, f"-I{directory}/src", f"-I{directory}/tools", *arguments], output)
-    linker, *arguments = find_link_command()
-    simulator = directory / "ipsecgw-sim"
-    run_compiler([linker, *map(str, objects), *arguments], simulator)
-    return simulator
+    linker, *arguments = find_link_command(get_program_name(patch))
+    program = directory / get_program_name(patch)
+    run_compiler([linker, *map(str, objects), *arguments], program)
+    return program
+
+
+def is_detected_by_test(patch: Path, program: Path, test_filter: str) -> bool:
+    exit_codes = [subprocess.run([path, f"--gtest_filter={test_filter}"], cwd=ROOT,
+                                 capture_output=True).returncode
+                  for path in (BUILD_DIRECTORY / "bin" / program.name, program)]
+    print(f"{patch.stem}: {test_filter} exits with {exit_codes[0]}, and with the patch with "
+          f"{exit_codes[1]}", flush=True)
+    return exit_codes[0] == 0 and exit_codes[1] != 0
 
 
 def passes_without_patch(seed: int) -> bool:
@@ -102,24 +121,29 @@ def main() -> None:
     parser.add_argument("--pin", action="store_true", help=f"update {PINNED_SEEDS_PATH.name}")
     arguments = parser.parse_args()
     patches = sorted(path.resolve() for path in arguments.patches or PATCH_DIRECTORY.iterdir())
+    subprocess.run(["ninja", *sorted(set(map(get_program_name, patches)))], cwd=BUILD_DIRECTORY,
+                   check=True)
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
-        simulators = list(executor.map(build_mutant, patches))
+        programs = list(executor.map(build_mutant, patches))
     pinned_seeds = json.loads(PINNED_SEEDS_PATH.read_text())
-    excused_names = {name for name, seed in pinned_seeds.items()
-                     if seed is None and not arguments.pin}
-    for name in sorted(excused_names):
-        print(f"{name}: NOT CHECKED, because no seed is known to detect it")
-    seeds = {patch.stem: seed for patch, simulator in zip(patches, simulators)
-             if patch.stem not in excused_names and (
-                 seed := find_seed(patch, simulator, pinned_seeds.get(patch.stem) or 0)
-             ) is not None}
+    seeds = {}
+    undetected_names = []
+    for patch, program in zip(patches, programs):
+        if test := find_test(patch):
+            if not is_detected_by_test(patch, program, test[1]):
+                undetected_names.append(patch.stem)
+        elif (seed := find_seed(patch, program, pinned_seeds.get(patch.stem, 0))) is None:
+            undetected_names.append(patch.stem)
+        else:
+            seeds[patch.stem] = seed
     if arguments.pin:
         new_pins = pinned_seeds | seeds if arguments.patches else seeds
         PINNED_SEEDS_PATH.write_text(json.dumps(new_pins, indent=2, sort_keys=True) + "\n")
     elif seeds.items() - pinned_seeds.items():
         print("Some pinned seeds are outdated. `make pin-mutants` saves the search next time.")
-    if undetected_names := sorted({patch.stem for patch in patches} - seeds.keys() - excused_names):
-        sys.exit(f"no seed below {SEED_COUNT} detects {', '.join(undetected_names)}")
+    if undetected_names:
+        sys.exit(f"neither its test nor a seed below {SEED_COUNT} detects "
+                 f"{', '.join(undetected_names)}")
 
 
 if __name__ == "__main__":

@@ -17,6 +17,7 @@ tests:
       - {series: 'ipsecgw_dropped_packets_total{reason="replayed"}', values: 0+600x21}
       - {series: 'ipsecgw_dropped_packets_total{reason="send_buffer_full"}', values: 0+0x10 0+600x10}
       - {series: ipsecgw_controller_dropped_messages_total, values: 0+0x10 0+1x10}
+      - {series: 'ipsecgw_scheduler_committed_utilization{resource="nodes"}', values: 0.9+0x10 0.91+0x10}
       - {series: ipsecgw_ledger_sent_datagrams_total, values: 0+1000x21}
       - {series: ipsecgw_ledger_resent_datagrams_total, values: 0+10x10 110+300x10}
       - {series: 'etcd_server_quota_backend_bytes{job="ipsecgw"}', values: 100+0x21}
@@ -25,7 +26,7 @@ tests:
       - {eval_time: 10m, expr: 'ALERTS{alertstate="firing"}', exp_samples: []}
       - eval_time: 20m
         expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
-        exp_samples: [{labels: '{}', value: 16}]
+        exp_samples: [{labels: '{}', value: 17}]
   - name: 90% of the store's quota raises the warning without the critical alert
     interval: 1m
     input_series:

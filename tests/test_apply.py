@@ -8,7 +8,7 @@ import yaml
 
 from bench.api_calls import ENDPOINT, USER
 from bench.api_latency import write_resource_file
-from harness.cluster import Cluster, Resource, make_network_options
+from harness.cluster import Cluster, Resource, make_network_options, make_tunnel_options
 from harness.pki import issue_credential
 from harness.process import REPOSITORY_DIRECTORY, wait_until
 
@@ -44,6 +44,100 @@ def test_large_file_is_applied_once(cluster: Cluster, tmp_path: Path) -> None:
     expected_changes = list_changes(cluster)
     assert apply_file(cluster, path) == (0, 0, 2400)
     assert list_changes(cluster) == expected_changes
+
+
+def test_prune_deletes_only_listed_kinds_of_mentioned_tenants(cluster: Cluster,
+                                                              tmp_path: Path) -> None:
+    apply_file(cluster, write_example(tmp_path, "bystander", 9101))
+    path = write_example(tmp_path, "pruned", 9102, "    description: The shop at the station\n")
+    assert apply_file(cluster, f"{path} --prune") == (3, 0, 0)
+    cluster.run_json("network create pruned/old", **make_network_options(vni=9103))
+    cluster.run_json("user create pruned/alice", network="prod")
+    # The new tunnel has the old one's prefix.
+    path.write_text(path.read_text().replace("name: office", "name: shop"))
+    expected_text = ("delete tunnel pruned/office\ndelete network pruned/old\n"
+                     "create tunnel pruned/shop\n1 created, 0 updated, 2 deleted, 2 unchanged")
+
+    def list_tunnels() -> list[str]:
+        return [f"{tenant}/{tunnel['name']}" for tenant in ("bystander", "pruned")
+                for tunnel in cluster.run_json(f"tunnel list {tenant}")["tunnels"]]
+
+    assert cluster.run_text(f"apply -f {path} --prune --dry-run").startswith(expected_text)
+    invalid_path = tmp_path / "invalid.yaml"
+    invalid_path.write_text(path.read_text().replace("20mbit", "fast"))
+    assert "nothing was changed" in cluster.run_expecting_error(f"apply -f {invalid_path} --prune")
+    assert list_tunnels() == ["bystander/office", "pruned/office"]
+
+    assert cluster.run_text(f"apply -f {path} --prune") == expected_text + "\n"
+
+    assert list_tunnels() == ["bystander/office", "pruned/shop"]
+    assert cluster.run_json("tunnel show pruned/shop")["description"] == "The shop at the station"
+    assert len(cluster.run_json("user list pruned")["users"]) == 1
+    path.write_text("tenants: [{name: pruned}]\nnetworks: []\ntunnels: []\n")
+    assert "still has user 'alice'" in cluster.run_expecting_error(f"apply -f {path} --prune")
+    assert list_tunnels() == ["bystander/office"]
+
+    lines = cluster.run_text("tunnel create pruned/new", **make_tunnel_options()).splitlines()
+    assert [line.split()[0].rstrip(":") for line in lines] == [
+        "tenant", "name", "network", "state", "peer_id", "gateway_id", "gateway_address",
+        "remote_prefixes", "committed_rate"]
+    assert len(cluster.run_text("tunnel move pruned/new").splitlines()) == 4
+    assert "control characters" in cluster.run_expecting_error("tunnel update pruned/new",
+                                                               description="a\x1b[2Jb")
+
+
+@pytest.mark.parametrize("value", ["", " null"])
+def test_prune_refuses_a_list_without_a_value(cluster: Cluster, tmp_path: Path, value: str) -> None:
+    path = write_example(tmp_path, "truncated", 9104)
+    apply_file(cluster, path)
+    path.write_text(path.read_text().partition("tunnels:")[0] + f"tunnels:{value}\n")
+
+    assert "tunnels: has no value" in cluster.run_expecting_error(f"apply -f {path} --prune")
+
+    assert apply_file(cluster, path) == (0, 0, 2)
+    assert len(cluster.run_json("tunnel list truncated")["tunnels"]) == 1
+
+
+@pytest.mark.parametrize("option", ["", "--dry-run"])
+def test_prune_deletes_nothing_if_a_successor_is_refused(cluster: Cluster, tmp_path: Path,
+                                                         option: str) -> None:
+    path = write_example(tmp_path, "renamed", 9105)
+    apply_file(cluster, path)
+    expected_changes = list_changes(cluster)
+    path.write_text(path.read_text().replace("name: office", "name: shop").replace("20mbit", "2G"))
+
+    error = cluster.run_expecting_error(f"apply -f {path} --prune {option}")
+
+    assert "nothing was changed" in error and "max_committed_rate" in error
+    assert list_changes(cluster) == expected_changes
+
+
+def test_prune_restores_a_tunnel_whose_successor_lacks_capacity(cluster: Cluster,
+                                                                tmp_path: Path) -> None:
+    """The dry run of a tenant with explicit quotas checks no capacity."""
+    path, token_path = write_example(tmp_path, "grown", 9106), tmp_path / "token"
+    apply_file(cluster, path)
+    cluster.run_json("tenant update grown", max_committed_rate="1000G",
+                     max_committed_packet_rate="1000M")
+    token_path.write_text(cluster.run_json("token create grown/admin")["token"])
+    expected_export = cluster.run_json("export grown --secrets")
+    text = "networks:" + path.read_text().partition("networks:")[2]
+    path.write_text(text.replace("name: office", "name: shop").replace("20mbit", "900G"))
+
+    error = cluster.run_expecting_error(f"apply -f {path} --prune", token_file=token_path)
+
+    assert "tunnel grown/office was restored" in error
+    assert cluster.run_json("export grown --secrets") == expected_export
+
+
+def test_prune_renames_a_network_that_keeps_its_vni(cluster: Cluster, tmp_path: Path) -> None:
+    path = write_example(tmp_path, "moved", 9107)
+    apply_file(cluster, path)
+    path.write_text(path.read_text().replace("prod", "lan").replace("name: office", "name: shop"))
+
+    assert apply_file(cluster, f"{path} --prune") == (2, 0, 1)
+
+    assert [item["name"] for item in cluster.run_json("network list moved")["networks"]] == ["lan"]
 
 
 def test_changed_fields_are_updated_and_omitted_ones_kept(cluster: Cluster, tmp_path: Path) -> None:
@@ -85,6 +179,29 @@ def test_export_recreates_the_tenant(cluster: Cluster, tmp_path: Path, output_fo
     path = path.with_suffix(".json")
     path.write_text(json.dumps(document))  # It escapes the emoji as a surrogate pair.
     assert apply_file(cluster, path) == (0, 0, 3)
+
+
+def test_bgp_settings_are_exported_and_restored(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.run_json("tenant create routed")
+    cluster.run_json("network create routed/prod", **make_network_options(vni=9090),
+                     bgp_local_as=4_200_000_001)
+    cluster.run_json("tunnel create routed/dc", network="prod", peer_id="dc.routed.example",
+                     committed_rate="1mbit", inside_address="169.254.10.1/30",
+                     bgp_peer_as="AS65010", bgp_max_prefixes=7, bgp_allowed_prefix="10.1.0.0/16")
+    path = tmp_path / "routed.yaml"
+    path.write_text(cluster.run_text("export routed"))
+    assert apply_file(cluster, path) == (0, 0, 3)
+    cluster.run_json(f"store backup {tmp_path}/backup")
+
+    for restore_command in (f"apply -f {path}", f"store restore {tmp_path}/backup"):
+        cluster.run_json("network update routed/prod", bgp_local_as=65_000)
+        cluster.run_json("tunnel update routed/dc", bgp_peer_as=65_011, bgp_max_prefixes=9,
+                         bgp_allowed_prefix="10.7.0.0/16")
+        cluster.run_json(restore_command)
+
+        assert cluster.run_text("export routed") == path.read_text()
+    [tunnel] = cluster.run_json("export routed")["tunnels"]
+    assert (tunnel["bgp_peer_as"], tunnel["bgp_max_prefixes"]) == (65_010, 7)
 
 
 def test_remote_access_is_applied_and_exported(cluster: Cluster, tmp_path: Path) -> None:

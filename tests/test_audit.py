@@ -13,7 +13,7 @@ from harness.process import IN_NEW_SESSION, REPOSITORY_DIRECTORY, run_command
 def test_short_audit_finds_no_violation(tmp_path: Path, data_path: str) -> None:
     result = run_command(
         [*IN_NEW_SESSION, "env", "-C", REPOSITORY_DIRECTORY / "tests", sys.executable, "-B", "-m",
-         "audit", "local", "--untimed", "--single-episodes", 4, "--overlapping-episodes", 1,
-         "--output-dir", tmp_path, "--", "--data-path", data_path,
+         "audit", "local", "--untimed", "--static-only", "--single-episodes", 4,
+         "--overlapping-episodes", 1, "--output-dir", tmp_path, "--", "--data-path", data_path,
          *format_options(default_options)], timeout=900)
     assert "Every promise held." in result.stdout

@@ -1,5 +1,7 @@
 """The checks of `make audit` accept a correct record, and find each kind of violation."""
 
+import socket
+import struct
 from pathlib import Path
 
 import pytest
@@ -8,13 +10,16 @@ from audit.__main__ import report_findings
 from audit.api_clients import LIMITED_TENANT_PATH
 from audit.check_access import check_access
 from audit.check_api import check_api
+from audit.check_routes import check_routes
 from audit.check_safety import Packet, check_safety, decrement_ttl
 from audit.check_service import check_service
 from audit.esp import EspCipher
 from audit.external_faults import read_episodes
-from audit.record import (ECHO, INBOUND, LABEL, OUTBOUND, TRANSIT, Call, CapturedDatagram, Episode,
-                          Findings, Grant, Move, Record, SaRecord, TokenUse, TunnelRecord)
+from audit.record import (CHANGING_HOST, ECHO, INBOUND, LABEL, OUTBOUND, TRANSIT, Call,
+                          CapturedDatagram, Episode, Findings, Grant, Move, Record, RouteChange,
+                          RouterRecord, SaRecord, TokenUse, TunnelRecord)
 from audit.traffic import ICMP_ECHO_REPLY, ICMP_ECHO_REQUEST, build_echo_packet, build_packet
+from harness.cluster import CLOUD_HOST, CLOUD_PREFIX
 from harness.ike_initiator import ChildSa, PayloadType
 from harness.traffic_history import NON_ESP_MARKER, Exchange
 
@@ -114,6 +119,18 @@ def test_two_responses_with_one_message_id(record: Record, exchange: int,
         for payload, iv in zip(first_payloads, ivs)]
     check_safety(record, findings := Findings())
     assert len(findings.violations.get("P1", [])) == violation_count
+
+
+@pytest.mark.parametrize("time, iv, expected_violations", [
+    (5, 2, []), (5, 1, ["P1"]), (10, 2, ["P1"])])
+def test_rollback_excuses_a_message_id_but_no_iv(record: Record, time: float, iv: int,
+                                                 expected_violations: list[str]) -> None:
+    record.episodes = [Episode("rollback", False, 2, 9, 9, is_rollback=True)]
+    header = bytes(20) + bytes([PayloadType.SK, 0x20, Exchange.CREATE_CHILD_SA]) + bytes(13)
+    record.wan_datagrams = [CapturedDatagram(1, True, PEER_PORT, header + (1).to_bytes(8) + b"a"),
+                            CapturedDatagram(time, True, PEER_PORT, header + iv.to_bytes(8) + b"b")]
+    check_safety(record, findings := Findings())
+    assert list(findings.violations) == expected_violations
 
 
 def test_reused_ike_iv(record: Record) -> None:
@@ -271,3 +288,49 @@ def test_accepted_token(is_revoked: bool, method: str, path: str, tenant: str,
     use = TokenUse("acme", is_revoked, method, path, 200, {tenant}, 0)
     check_access(Record(token_uses=[use]), [], findings := Findings())
     assert list(findings.violations) == expected_violations
+
+
+@pytest.mark.parametrize("retransmission, is_router, expected_violations", [
+    (b"bcd", True, []), (b"bxd", True, ["BGP"]), (b"bcd", False, ["P6"])])
+def test_retransmitted_bgp_segment(record: Record, retransmission: bytes, is_router: bool,
+                                   expected_violations: list[str]) -> None:
+    record.routers = [RouterRecord(0)] if is_router else []
+    for number, payload in enumerate((b"abc", retransmission), start=1):
+        packet = struct.pack("!9xB14xI4xB7x", socket.IPPROTO_TCP, number, 5 << 4) + payload
+        esp_packet = EspCipher(SA.inbound_spi, SA.inbound_key, False).encrypt_packet(
+            packet, number, number)
+        record.wan_datagrams.append(CapturedDatagram(1, True, PEER_PORT, esp_packet))
+    check_safety(record, findings := Findings())
+    assert list(findings.violations) == expected_violations
+
+
+@pytest.mark.parametrize("router, expected_violations", [
+    (RouterRecord(0, [], [(5, "reset")], {CLOUD_PREFIX}), []),
+    (RouterRecord(0, [], [(15, "reset")], {CLOUD_PREFIX}), ["P3"]),
+    (RouterRecord(0, [], [], {CLOUD_PREFIX, "10.1.0.0/24"}), ["BGP"]),
+    (RouterRecord(0, [], [], {CLOUD_PREFIX}, {CLOUD_PREFIX}), ["BGP"])])
+def test_bgp_session(record: Record, router: RouterRecord, expected_violations: list[str]) -> None:
+    record.episodes = [Episode("kill all", False, 4, 6, 9), Episode("kill", True, 14, 18, 19)]
+    record.routers = [router]
+    check_routes(record, [], findings := Findings())
+    assert list(findings.violations) == expected_violations
+
+
+# The change is sent at time 5 and acknowledged at 7. Packets follow the old route at wrong_time.
+@pytest.mark.parametrize("is_announced, wrong_time, episodes, is_valid", [
+    (True, 5.9, [], True), (True, 6.1, [], False), (False, 5.9, [], True), (False, 6.1, [], False),
+    (False, 7.9, [Episode("kill", True, 3, 6.6, 6.9)], True),
+    (False, 8.1, [Episode("kill", True, 3, 6.6, 6.9)], False),
+    (False, 6.1, [Episode("outage", True, 1, 4.6, 19, repair_delay=10)], False),
+    (False, 9.9, [Episode("kill", True, 4, 7.6, 9)], True),
+    (True, 11, [Episode("kill", True, 10, 13.6, 14)], True),
+    (False, 11, [Episode("kill", True, 10, 13.6, 14)], False)])
+def test_route_change(record: Record, is_announced: bool, wrong_time: float,
+                      episodes: list[Episode], is_valid: bool) -> None:
+    record.episodes = episodes
+    changes = [RouteChange(is_announced, 5, 7), RouteChange(not is_announced, 20)]
+    record.routers = [RouterRecord(0, changes, [], {CLOUD_PREFIX})]
+    packet = Packet(0, INBOUND, build_packet(CHANGING_HOST, CLOUD_HOST, b""), wrong_time,
+                    carrier_index=None if is_announced else 0)
+    check_routes(record, [packet], findings := Findings())
+    assert list(findings.violations) == ([] if is_valid else ["route change"])

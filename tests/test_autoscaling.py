@@ -50,6 +50,27 @@ def test_pool_follows_commitments_across_a_scheduler_failure(new_cluster: Cluste
                "the stopped node leaves the list")
 
 
+def test_frontends_on_their_own_machines_follow_commitments(new_cluster: Cluster) -> None:
+    def has_frontends(count: int) -> bool:
+        frontends = cluster.run_json("frontend list")["frontends"]
+        processes = [name for name in cluster.list_processes() if name.startswith("frontend")]
+        return [entry["state"] for entry in frontends] == ["active"] * count == [
+            "active"] * len(processes) and bool(cluster.run_json("cluster show")["is_ready"])
+
+    cluster = new_cluster
+    cluster.run_json("cluster up", nodes=3, max_nodes=3, node_rate="1G", node_packet_rate="1M",
+                     controllers=1, frontends=2, max_frontends=4, frontend_rate="100M",
+                     scale_in_delay="1s")
+    cluster.run_json("tenant create acme")
+    cluster.run_json("network create acme/prod", **make_network_options())
+    cluster.run_json("tunnel create acme/office", **make_tunnel_options(
+        committed_rate="95M", committed_packet_rate=100))
+    wait_until(lambda: has_frontends(3), "a front end starts")
+
+    cluster.run_json("tunnel delete acme/office")
+    wait_until(lambda: has_frontends(2), "a front end stops, and does not count as lost")
+
+
 def test_frontends_on_nodes_machines_follow_the_pool(tmp_path: Path) -> None:
     with (contextlib.closing(NetworkNamespace()) as hub,
           manage_cluster(tmp_path, hub.command_prefix) as cluster):
@@ -85,4 +106,5 @@ def test_contradictory_pool_options_are_refused(new_cluster: Cluster) -> None:
     assert "max_nodes" in new_cluster.run_expecting_error(
         "cluster up", nodes=6, max_nodes=5).replace("-", "_")
     assert "requires max_nodes" in new_cluster.run_expecting_error("cluster up", overcommit=2)
+    assert "requires max_nodes" in new_cluster.run_expecting_error("cluster up", max_frontends=4)
     assert list_command_lines(new_cluster) == []

@@ -225,7 +225,7 @@ def test_field_case_14_identity_of_another_type_or_a_private_address(
 
 def test_refused_upload_names_the_field_and_changes_nothing(office: CertificateOffice) -> None:
     cluster = office.site.cluster
-    expected_tenant = cluster.run_json("tenant show acme")
+    expected_tenant = cluster.get_tenant_settings("acme")
     certificate, key = office.credential.encode_certificate(), office.credential.encode_key()
     for texts, expected_error in [
             ({"ca_certificates": certificate}, "is not the certificate of an authority"),
@@ -248,7 +248,7 @@ def test_refused_upload_names_the_field_and_changes_nothing(office: CertificateO
              f"is not the key of certificate '{SUBJECT}'")]:
         error = cluster.run_expecting_error("tenant update acme", **write_pem_files(cluster, texts))
         assert expected_error in error and next(iter(texts)) in error.replace("-", "_")
-    assert cluster.run_json("tenant show acme") == expected_tenant
+    assert cluster.get_tenant_settings("acme") == expected_tenant
 
 
 def test_backup_has_the_encrypted_keys(office: CertificateOffice) -> None:

@@ -102,9 +102,10 @@ def test_pkcs12_gives_the_gateway_its_certificate_and_key(cluster: Cluster, tena
 
 def test_binary_file_without_the_expected_objects_changes_nothing(cluster: Cluster, tenant: str,
                                                                   tmp_path: Path) -> None:
-    expected_record = cluster.run_json(
+    cluster.run_json(
         f"tenant update {tenant}", ca_certificates_file=export_pkcs7(tmp_path, "der"),
         revocation_lists_file=tmp_path / "chain.p7b")
+    expected_record = cluster.get_tenant_settings(tenant)
     der = ROOT.certificate.public_bytes(Encoding.DER)
     for field, content, expected_error in [
             ("revocation_lists", der, "has no X509 CRL"),
@@ -115,7 +116,7 @@ def test_binary_file_without_the_expected_objects_changes_nothing(cluster: Clust
         (tmp_path / "file").write_bytes(content)
         assert expected_error in cluster.run_expecting_error(
             f"tenant update {tenant}", **{f"{field}_file": tmp_path / "file"})
-    assert cluster.run_json(f"tenant show {tenant}") == expected_record
+    assert cluster.get_tenant_settings(tenant) == expected_record
 
 
 def test_text_from_a_web_page_is_read_as_it_looks(cluster: Cluster, tenant: str,

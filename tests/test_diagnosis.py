@@ -92,6 +92,23 @@ def test_diagnosis_names_the_leg_that_fails(site: OfficeSite,
     assert result["failed_leg"] == "vtep" and VTEP_ADDRESS not in str(result)
 
 
+def test_vtep_that_answers_no_probe_is_named_but_not_failed(
+        site: OfficeSite, resources: contextlib.ExitStack) -> None:
+    def find_vtep_status() -> str:
+        statuses = {check["leg"]: check for check in diagnose_tunnel(site)["checks"]}
+        has_one_answer = statuses["router_mac"]["status"] == "ok"
+        is_named = "No answer from 198.51.100.9." in statuses["vtep"]["detail"]
+        return str(statuses["vtep"]["status"]) if has_one_answer and is_named else ""
+
+    Office(site, resources)
+    site.cluster.run_json("network add-route acme/prod", prefix="10.2.78.0/24",
+                          vtep="198.51.100.9", router_mac=ROUTER_MAC)
+    resources.callback(site.cluster.run_json, "network remove-route acme/prod",
+                       prefix="10.2.78.0/24")
+
+    assert wait_until(find_vtep_status, "only the first VTEP answers") == "unknown"
+
+
 def test_route_without_a_child_sa_is_named_until_the_device_accepts_it(
         site: OfficeSite, resources: contextlib.ExitStack) -> None:
     def find_failure(leg: str) -> str:

@@ -4,6 +4,7 @@ import json
 import re
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -13,6 +14,7 @@ from harness.process import REPOSITORY_DIRECTORY, run_command, wait_until
 from harness.store import STORE_MEMBERS, kill_processes, read_log
 
 ALERTS_PATH = REPOSITORY_DIRECTORY / "deploy/prometheus/alerts.yaml"
+DASHBOARD_PATH = REPOSITORY_DIRECTORY / "deploy/grafana/dashboard.json"
 
 
 def list_gateway_processes(cluster: Cluster) -> list[Resource]:
@@ -24,12 +26,38 @@ def test_alert_rules_fire_only_in_faults() -> None:
     run_command(["promtool", "test", "rules", REPOSITORY_DIRECTORY / "tests/alerts_test.yaml"])
 
 
-def test_alert_rules_use_metrics_that_the_cluster_exports(cluster: Cluster) -> None:
+def test_dashboard_queries_are_valid(tmp_path: Path) -> None:
+    rules = [{"record": f"panel_{panel['id']}_{target['refId']}",
+              "expr": target["expr"].replace("$__rate_interval", "1m")}
+             for panel in json.loads(DASHBOARD_PATH.read_text())["panels"]
+             for target in panel["targets"]]
+    path = tmp_path / "rules.yaml"
+    path.write_text(json.dumps({"groups": [{"name": "dashboard", "rules": rules}]}))
+
+    assert rules
+    run_command(["promtool", "check", "rules", path])
+
+
+def test_connected_tunnels_are_counted_once(cluster: Cluster) -> None:
+    def count_connected(kind: str) -> float:
+        return sum(scrape_metrics(process)[f'ipsecgw_shard_connected_tunnels{{kind="{kind}"}}']
+                   for process in cluster.list_processes().values()
+                   if process["role"] == "controller")
+
+    previous_count = count_connected("site")
+    with LoopbackSite(cluster) as site:
+        site.check_round_trip()
+        wait_until(lambda: count_connected("site") == previous_count + 1, "the tunnel is counted")
+        assert count_connected("laptop") == 0
+
+
+def test_alert_rules_and_dashboard_use_metrics_that_the_cluster_exports(cluster: Cluster) -> None:
     def list_exported_names() -> set[str]:
         return {series.split("{")[0] for process in cluster.list_processes().values()
                 for series in scrape_metrics(process)}
 
-    used_names = set(re.findall(r"(?:ipsecgw|etcd)_\w+", ALERTS_PATH.read_text()))
+    used_names = set(re.findall(r"(?:ipsecgw|etcd)_\w+",
+                                ALERTS_PATH.read_text() + DASHBOARD_PATH.read_text()))
     assert used_names - list_exported_names() == {"ipsecgw_evictions_total"}
 
     kill_processes(cluster, "node-1")

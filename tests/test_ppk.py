@@ -69,6 +69,8 @@ def test_ppk_is_exported_only_as_a_secret_and_is_in_no_file(office: Office,
     declaration = write_file(tmp_path / "export.yaml", cluster.run_text("export --secrets"))
     assert PPK in declaration.read_text()
     assert PPK not in cluster.run_text("export") + str(office.show_tunnel())
+    assert f"omits the ppk of tunnel {office.tunnel}" in cluster.run_for_warnings("export")
+    assert not cluster.run_for_warnings("export --secrets")
     update_tunnel(office, ppk_file="/dev/null", ppk_id="none", post_quantum="preferred")
     assert "ppk" not in office.get_device_config()
     cluster.run_text("apply", file=declaration)

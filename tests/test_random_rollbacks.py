@@ -7,14 +7,13 @@ import shutil
 import signal
 import threading
 import time
-from pathlib import Path
 
 import pytest
 
 from harness.cluster import Cluster
 from harness.process import wait_until
 from harness.replaying_device import ReplayingDevice
-from harness.store import STORE_MEMBERS, kill_processes
+from harness.store import STORE_MEMBERS, copy_disks, kill_processes
 
 MOMENTS = ("handshake", "rekey", "move", "failover")
 RESTARTS = ("all", "some", "none")
@@ -102,22 +101,6 @@ class RollbackRun:
         wait_until(lambda: all(count >= expected_count for count, expected_count
                                in zip(self._device.count_packets(), expected_counts)),
                    "the tunnel carries packets both ways", RECOVERY_TIMEOUT_SECONDS)
-
-
-def copy_disks(store_pids: list[int], data_directory: Path, output_directory: Path) -> None:
-    for pid in store_pids:
-        os.kill(pid, signal.SIGSTOP)
-    try:
-        wait_until(lambda: all(map(is_stopped, store_pids)), "the store's members have stopped")
-        shutil.copytree(data_directory, output_directory)
-    finally:
-        for pid in store_pids:
-            os.kill(pid, signal.SIGCONT)
-
-
-def is_stopped(pid: int) -> bool:
-    return all(path.read_text().rpartition(")")[2].split()[0] == "T"
-               for path in Path(f"/proc/{pid}/task").glob("*/stat"))
 
 
 @pytest.mark.parametrize("moment, restarts", [

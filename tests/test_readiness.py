@@ -24,6 +24,36 @@ def test_process_that_has_exited_is_not_listed(new_cluster: Cluster, role: str) 
     wait_until(is_missing, f"{name} is missing", 10)
 
 
+def test_wait_ends_only_when_the_cluster_is_ready_again(new_cluster: Cluster) -> None:
+    new_cluster.run_json("cluster up")
+    kill_processes(new_cluster, "frontend-2")
+    wait_until(lambda: not new_cluster.run_json("cluster show")["is_ready"], "it is not ready")
+
+    assert "was not ready" in new_cluster.run_expecting_error("cluster wait", timeout="1s",
+                                                              stable_for="0s")
+    assert "must exceed" in new_cluster.run_expecting_error("cluster wait", timeout="1s")
+
+    new_cluster.run_json("cluster up")
+    assert new_cluster.run_json("cluster wait", stable_for="300ms") == {"is_ready": True}
+
+
+def test_wait_fails_while_a_node_is_lost(new_cluster: Cluster) -> None:
+    def is_ready_without(name: str) -> bool:
+        status = new_cluster.run_json("cluster show")
+        return bool(status["is_ready"]) and name in status["lost_nodes"]
+
+    new_cluster.run_json("cluster up")
+    new_cluster.run_json("cluster wait", stable_for="300ms")
+    kill_processes(new_cluster, "node-1")
+    wait_until(lambda: is_ready_without("node-1"), "node-1 is lost")
+
+    assert "was not ready" in new_cluster.run_expecting_error("cluster wait", timeout="1s",
+                                                              stable_for="0s")
+
+    new_cluster.run_json("cluster up")
+    assert new_cluster.run_json("cluster wait", stable_for="300ms") == {"is_ready": True}
+
+
 def test_restart_in_turn_stops_at_a_node_that_does_not_return(new_cluster: Cluster) -> None:
     def get_status() -> Resource:
         return new_cluster.run_json("cluster show")

@@ -3,6 +3,7 @@
 import contextlib
 import ipaddress
 import re
+import time
 from collections.abc import Iterator
 
 import pytest
@@ -18,6 +19,9 @@ from harness.pki import create_authority, issue_credential, write_file
 from harness.process import wait_until
 
 pytestmark = pytest.mark.interop
+
+# Sign-ins that start in one such interval share the answers to the probes of an exhausted pool.
+PROBE_SAMPLE_INTERVAL_SECONDS = 1.0
 
 
 @pytest.fixture
@@ -55,6 +59,13 @@ def test_laptop_gets_addresses_dns_and_routes(endpoint: RemoteEndpoint) -> None:
 
     site.cluster.run_json(f"endpoint update {ENDPOINT}", route="10.2.0.64/26")
     wait_until(lambda: not any(laptop.probe_paths()), "the session has lost the removed route")
+    assert session["coverage"] == "full"
+
+    site.cluster.run_json(f"endpoint update {ENDPOINT}", route="10.2.0.128/25")
+    wait_until(lambda: bool(site.cluster.run_json("session list --coverage partial")["sessions"]),
+               "the session lacks a child SA for its only route")
+    assert endpoint.list_sessions()[0]["missing_selectors"] == [
+        {"network_prefixes": ["10.2.0.128/25"], "remote_prefixes": [f"{ipv4_address}/32"]}]
 
 
 @pytest.mark.parametrize("authentication", ["password", "certificate"])
@@ -194,6 +205,7 @@ def test_lease_of_unreachable_laptop_is_reclaimed(endpoint: RemoteEndpoint) -> N
     first_laptop.sign_in()
     second_laptop.expect_refusal()
     endpoint.wait_for_event("no_address")
+    time.sleep(PROBE_SAMPLE_INTERVAL_SECONDS)
 
     first_laptop.kill_daemon()
     endpoint.cluster.run_json(f"endpoint update {ENDPOINT}", dpd_delay="1s", dpd_timeout="5s")

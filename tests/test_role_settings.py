@@ -88,6 +88,18 @@ def test_inventory_has_the_direct_path_unless_it_names_the_relay(tmp_path: Path)
     assert data_paths == dict.fromkeys(["e1", "e2", "n1", "n2", "n3"], "direct") | {"n4": "relay"}
 
 
+def test_roles_of_one_machine_share_its_interfaces(tmp_path: Path) -> None:
+    inventory = load_inventory()
+    next(machine for machine in inventory["machines"]
+         if machine["name"] == "e1")["roles"].append("node")
+
+    generate_files(tmp_path, inventory).check_returncode()
+
+    assert {(path.parts[-3], path.stem) for path in tmp_path.glob("out/machines/*/config/*.yaml")
+            if yaml.safe_load(path.read_text()).get("shares_interfaces")} == {
+        ("e1", "frontend"), ("e1", "node")}
+
+
 def test_inventory_sets_any_field_for_all_machines_or_for_one(tmp_path: Path) -> None:
     inventory = load_inventory()
     inventory |= {

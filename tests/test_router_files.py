@@ -105,3 +105,40 @@ def test_tunnel_interface_gets_the_other_inside_address(office: Office, device: 
     office.update_tunnel(inside_address="169.254.10.1/30")
 
     assert expected_line in get_file(office, device)
+
+
+@pytest.mark.parametrize("device, expected_texts, static_text", [
+    ("cisco", ["router bgp 65010", "neighbor 169.254.10.1 remote-as 64512", "10.1.0.0/16 le 32"],
+     "ip route"),
+    ("fortigate", ["set as 65010", 'edit "169.254.10.1"', "set remote-as 64512",
+                   "set prefix 10.1.0.0 255.255.0.0"], "config router static"),
+    ("generic", ["Device AS:           65010", "Neighbor AS:         64512"], "narrows"),
+    ("juniper", ["local-as 65010", "peer-as 64512", "route-filter 10.1.0.0/16 orlonger",
+                 "neighbor 169.254.10.1 local-address 169.254.10.2"], "traffic-selector"),
+    ("mikrotik", ["as=65010", "remote.address=169.254.10.1 remote.as=64512", "dst in 10.1.0.0/16",
+                  "src-address=0.0.0.0/0 dst-address=10.2.0.0/24"], "To ping the gateway"),
+    ("pfsense", ["Routed (VTI)", "Local AS:              65010", "Remote AS:             64512"],
+     "Tunnel IPv4")])
+def test_bgp_replaces_the_static_routes(office: Office, device: str, expected_texts: list[str],
+                                        static_text: str) -> None:
+    office.update_tunnel(inside_address="169.254.10.1/30")
+    assert static_text in get_file(office, device)
+
+    office.update_tunnel(bgp_peer_as=65010, bgp_allowed_prefix="10.1.0.0/16")
+
+    text = get_file(office, device)
+    assert [expected for expected in expected_texts if expected not in text] == []
+    assert static_text not in text
+
+
+def test_pfsense_tunnel_interface_gets_the_prefix_length(office: Office) -> None:
+    """With the type Address, pfSense would assume /30 and /64."""
+    office.update_tunnel(inside_address="169.254.10.0/31,fd00:10::1/126", bgp_peer_as=65010)
+
+    assert re.findall(r"Local Network: +(.*)", get_file(office, "pfsense")) == [
+        "Network, 169.254.10.1/31", "Network, fd00:10::2/126"]
+
+
+@pytest.mark.parametrize("device", ["bird", "frr"])
+def test_routing_daemon_needs_a_bgp_tunnel(office: Office, device: str) -> None:
+    assert "bgp_peer_as" in get_refusal(office, device)

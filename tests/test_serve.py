@@ -57,6 +57,8 @@ def test_node_joins_from_windows_text_file_and_exits_on_sigterm(cluster: Cluster
     ("node", {"worker_cores": [0, 1]}, "worker_cores: expected one core for each of 1 workers"),
     ("node", {"worker_cores": [1023]}, "worker_cores: core 1023 is not available"),
     ("frontend", {"forwarder_core": 1023}, "forwarder_core: core 1023 is not available"),
+    ("frontend", {"steering_threads": 2}, "steering_threads: a value above 1 needs `data_path"),
+    ("frontend", {"steering_cores": [0]}, "steering_cores: expected one core for each of the 0"),
     ("node", {"capacity": {"rate": "10GB"}}, "capacity.rate: \"10GB\" is ambiguous"),
     ("node", {"controllers": ["127.0.0.1"]}, "controllers[0]: "),
     ("frontend", {"tls": {"ca_file": "absent.pem"}}, "tls.ca_file: cannot read"),

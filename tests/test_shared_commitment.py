@@ -10,9 +10,10 @@ from harness.cluster import Cluster
 
 def test_rates_survive_export_and_apply(cluster: Cluster, tmp_path: Path) -> None:
     created = cluster.run_json("tenant create acme", committed_rate="4 Mbps")
-    expected = cluster.run_json(
+    cluster.run_json(
         "tenant update acme", committed_rate="8mbit", outbound_committed_rate="2M", peak_rate="10M",
         extra_rate="1M", extra_rate_from="2100-01-01", extra_rate_until="2100-01-02T03:00+03:00")
+    expected = cluster.get_tenant_settings("acme")
     (tmp_path / "export.yaml").write_text(cluster.run_text("export"))
     cleared = cluster.run_json("tenant update acme", committed_rate="none", extra_rate="None",
                                outbound_committed_rate="none", peak_rate="unlimited")
@@ -22,7 +23,7 @@ def test_rates_survive_export_and_apply(cluster: Cluster, tmp_path: Path) -> Non
     assert [tenant["committed_packet_rate"] for tenant in (created, expected, cleared)] == [
         1000, 2000, None]
     assert expected["extra_rate_until"] == "2100-01-02T00:00:00Z"
-    assert cluster.run_json("tenant show acme") == expected
+    assert cluster.get_tenant_settings("acme") == expected
 
 
 @pytest.mark.parametrize("options, message", [
@@ -40,11 +41,11 @@ def test_invalid_rates_create_nothing(cluster: Cluster, options: dict[str, str],
 def test_only_operator_sets_rates(cluster: Cluster) -> None:
     cluster.run_json("tenant create globex", committed_rate="1M", peak_rate="2M")
     tenant = CheckedConnection(cluster, cluster.run_json("token create globex/admin")["token"])
-    expected = cluster.run_json("tenant show globex")
+    expected = cluster.get_tenant_settings("globex")
 
     for field, value in (("committed_rate", "2M"), ("committed_packet_rate", 9000),
                          ("outbound_committed_rate", "2M"), ("peak_rate", "unlimited"),
                          ("extra_rate", "1M"), ("extra_rate_until", "2100-01-01")):
         assert tenant.send_request("PATCH", "/v1/tenants/globex", {field: value}).status == 403
 
-    assert cluster.run_json("tenant show globex") == expected
+    assert cluster.get_tenant_settings("globex") == expected

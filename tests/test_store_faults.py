@@ -266,7 +266,9 @@ def test_whole_cluster_crash_brings_tunnels_back_without_handshake(new_cluster: 
     with run_attached_scenario(new_cluster, """
 duration: 15s
 groups: [{name: offices, count: 2000, committed_rate: 1M, traffic: {packet_rate: 4000}}]
-events: [{at: 1s, every: 2s, action: replay, count: 500}]
+events:
+  - {at: 1s, every: 2s, until: expect_traffic, action: replay, count: 500}
+  - {at: 15s, action: expect_traffic}  # It extends the run until every tunnel has returned.
 """) as report:
         new_cluster.run_json("tenant create acknowledged")
         kill_processes(new_cluster, *new_cluster.list_processes())

@@ -407,6 +407,17 @@ def test_lost_members_that_resume_are_not_used_while_repaired_store_is_down(
     assert "after-repair" in list_tenant_names(new_cluster)
 
 
+def test_store_commands_learn_of_the_repair_from_a_controller(
+        new_cluster: Cluster, resources: contextlib.ExitStack, tmp_path: Path) -> None:
+    store = ServedStore(new_cluster, resources)
+    with pause_and_give_up(store, ["store-1", "store-2"]):
+        store.kill_processes("store-3")
+
+    store.wait_for_problem("store-1", "gave up")
+
+    assert not new_cluster.try_command(f"store backup {tmp_path}/backup")
+
+
 def test_unpinned_controller_learns_of_the_repair_from_its_peers(
         new_cluster: Cluster, resources: contextlib.ExitStack) -> None:
     def has_refused_lost_members() -> bool:

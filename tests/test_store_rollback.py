@@ -14,15 +14,16 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import CLOUD_HOST, IPSECGW, OFFICE_HOST, Cluster, scrape_metrics
+from harness.cluster import CLOUD_HOST, IPSECGW, OFFICE_HOST, Cluster, Resource, scrape_metrics
 from harness.loopback_site import LoopbackSite
 from harness.process import run_command, run_in_background, wait_until
 from harness.scapy_endpoints import ScapyPeer, build_udp_packet, open_loopback_socket
 from harness.store import (STORE_MEMBERS, kill_processes, make_etcdctl_command, put_filler,
-                           wait_for_voters, wait_until_sas_are_discarded)
+                           serve_members, wait_for_voters, wait_until_sas_are_discarded)
 from harness.traffic_history import NON_ESP_MARKER
 
 PACKET_COUNT = 20
+SHARD_COUNT = 256
 CHECKPOINT_DELAY_SECONDS = 5  # Witnesses keep the counters of a deleted SA this long.
 
 
@@ -75,6 +76,20 @@ def start_process(cluster: Cluster, resources: contextlib.ExitStack, name: str) 
         [IPSECGW, "serve", name.split("-")[0], "--config",
          cluster.state_directory / "config" / f"{name}.yaml"],
         cluster.state_directory / "logs" / f"{name}.restarted.log"))
+
+
+def replace_controllers_without_store(cluster: Cluster,
+                                      resources: contextlib.ExitStack) -> Resource:
+    """Kill the store, restart controller-1, and then kill controller-2. Return controller-1."""
+    controller = cluster.list_processes()["controller-1"]
+    kill_processes(cluster, *STORE_MEMBERS, "controller-1")
+    start_process(cluster, resources, "controller-1")
+    log_path = cluster.state_directory / "logs" / "controller-1.restarted.log"
+    wait_until(lambda: "started as incarnation" in log_path.read_text(), "controller-1 has started")
+    kill_processes(cluster, "controller-2")
+    wait_until(lambda: scrape_metrics(controller)["ipsecgw_controller_shards"] == SHARD_COUNT,
+               "controller-1 runs every shard")
+    return controller
 
 
 def receive_esp_packets(site: LoopbackSite) -> list[bytes]:
@@ -163,6 +178,42 @@ def test_rollback_is_detected_after_new_writes_have_closed_the_gap(
     start_process(cluster, resources, "controller-1")
 
     wait_until_sas_are_discarded(cluster, site.tunnel_name)
+
+
+def test_controller_that_started_without_the_store_detects_its_rollback(
+        new_cluster: Cluster, tmp_path: Path, resources: contextlib.ExitStack) -> None:
+    cluster = new_cluster
+    cluster.run_json("cluster up", nodes=3, controllers=2, frontends=1, failure_timeout="2s")
+    site = resources.enter_context(LoopbackSite(cluster))
+    etcd_commands = copy_store_disks(cluster, tmp_path / "old")
+    cluster.run_json(f"tunnel move {site.tunnel_name}")
+    replace_controllers_without_store(cluster, resources)
+    kill_processes(cluster, "frontend-1", "node-1", "node-2", "node-3")  # They remember it too.
+
+    for name, command in zip(STORE_MEMBERS, etcd_commands):
+        resources.enter_context(run_in_background(command, tmp_path / f"{name}.log"))
+
+    wait_until_sas_are_discarded(cluster, site.tunnel_name)
+
+
+def test_controller_that_started_without_the_store_serves_and_stores_tunnels(
+        new_cluster: Cluster, resources: contextlib.ExitStack) -> None:
+    cluster = new_cluster
+    cluster.run_json("cluster up", nodes=3, controllers=2, frontends=1, failure_timeout="2s")
+    site = resources.enter_context(LoopbackSite(cluster))
+    closed_site = resources.enter_context(LoopbackSite(cluster))
+    controller = replace_controllers_without_store(cluster, resources)
+
+    site.peer.ike.check_liveness()
+    closed_site.peer.ike.delete_ike_sa()
+    assert scrape_metrics(controller)["ipsecgw_controller_unstored_records"] > 0
+    with serve_members(cluster, *STORE_MEMBERS):
+        wait_until(lambda: cluster.try_command("tenant create later"), "the store is writable")
+        wait_until(lambda: not scrape_metrics(controller)["ipsecgw_controller_unstored_records"],
+                   "every session is stored")
+        assert cluster.run_json(f"tunnel show {closed_site.tunnel_name}")["state"] == "down"
+        site.peer.ike.check_liveness()
+        site.check_round_trip()
 
 
 def test_rollback_is_detected_after_every_frontend_has_restarted(

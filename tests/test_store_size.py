@@ -14,10 +14,12 @@ from harness.store import (STORE_MEMBERS, kill_processes, make_etcdctl_command,
                            run_attached_scenario, serve_members, wait_for_voters)
 
 SCENARIO = """
-duration: 28s
+duration: 10m
 peers: [{name: frequent, child_lifetime: 2s}]
 groups: [{name: offices, count: 200, peer: frequent, committed_rate: 100k}]
 """
+# The scenario ends once it has reached both, which takes about 28 s.
+MIN_REKEY_COUNT, MIN_COMPACTION_COUNT = 3000, 15
 WINDOW_COUNT = 9  # Of the writes. Each has about 1.7 rekeys of each tunnel.
 
 
@@ -42,6 +44,11 @@ def read_sample(member: Resource) -> Sample:
                   metrics["etcd_debugging_mvcc_current_revision"],
                   metrics["etcd_debugging_mvcc_total_put_size_in_bytes"],
                   metrics["etcd_mvcc_db_total_size_in_bytes"])
+
+
+def count_rekeys(processes: dict[str, Resource]) -> float:
+    return sum(scrape_metrics(process).get('ipsecgw_ike_events_total{kind="child_rekeyed"}', 0)
+               for process in processes.values() if process["role"] == "controller")
 
 
 def read_writes(watch_log_path: Path) -> Iterator[Write]:
@@ -91,19 +98,20 @@ def check_record_sizes(writes: list[Write], first_revision: float) -> None:
 def test_size_stays_flat_under_steady_rekeys(new_cluster: Cluster, tmp_path: Path) -> None:
     samples: list[Sample] = []
 
-    def has_scenario_ended() -> bool:
-        samples.append(read_sample(member))
-        return "Removing the run's tenants" in (tmp_path / "scenario.log").read_text()
+    def has_enough_samples() -> bool:
+        samples.append(read_sample(processes["store-1"]))
+        return (samples[-1].compaction_count - samples[0].compaction_count >= MIN_COMPACTION_COUNT
+                and count_rekeys(processes) >= MIN_REKEY_COUNT)
 
     new_cluster.run_json("cluster up")
-    member = new_cluster.list_processes()["store-1"]
+    processes = new_cluster.list_processes()
     watch_command = [*make_etcdctl_command(new_cluster), "watch", "--prefix", "", "-w", "json"]
     kill_processes(new_cluster, *STORE_MEMBERS)
     with serve_members(new_cluster, *STORE_MEMBERS, history_retention="1s"):
         wait_for_voters(new_cluster)
         with (run_in_background(watch_command, tmp_path / "watch.log") as watch,
-              run_attached_scenario(new_cluster, SCENARIO) as report):
-            wait_until(has_scenario_ended, "the scenario has ended", timeout=120)
+              run_attached_scenario(new_cluster, SCENARIO, interrupts_on_exit=True) as report):
+            wait_until(has_enough_samples, "there are enough rekeys and compactions", timeout=300)
             assert watch.poll() is None
     assert report["rekey_count"] >= 1000
     writes = list(read_writes(tmp_path / "watch.log"))
@@ -113,7 +121,6 @@ def test_size_stays_flat_under_steady_rekeys(new_cluster: Cluster, tmp_path: Pat
                       if not write.key.startswith(b"ipsecgw/clients/"))
     assert write_count < 4.5 * report["rekey_count"]
 
-    assert samples[-1].compaction_count - samples[0].compaction_count >= 15
     max_history_size = 0.0  # The most that was written in four compaction periods.
     for before, after in itertools.combinations(samples, 2):
         if after.compaction_count - before.compaction_count >= 4:

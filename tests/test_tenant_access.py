@@ -83,7 +83,7 @@ def test_own_resources_show_no_node(cluster: Cluster, operator: CheckedConnectio
             operator.send_request(call.method, call.path, call.body)
 
     assert {name for name in operator_calls if "operator_token" not in name} == {
-        "list_frontends", "confirm_frontends",
+        "list_frontends", "get_capacity", "confirm_frontends",
         "create_network", "delete_network", "delete_tenant", "move_tunnel", "move_session",
         "list_nodes", "get_node", "update_tenant", "drain_nodes", "undrain_nodes", "get_cluster",
         "get_pool", "get_pool_history", "get_pool_transfers", "get_pool_transfer", "forget_member",

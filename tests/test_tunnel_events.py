@@ -53,9 +53,11 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 
 
 def wait_for_failure(cluster: Cluster, name: str) -> Resource:
+    """Return the failure of the device's request. After 5 s, the gateway requests a child too."""
     def list_failures() -> list[Resource]:
         events = cluster.run_json(f"tunnel events acme/{name}")["events"]
-        return [event for event in events if event["advice"]]
+        return [event for event in events
+                if event["advice"] and "the peer refused a child" not in event["message"]]
 
     [failure] = wait_until(list_failures, f"acme/{name} has an event with advice")
     return failure

@@ -106,6 +106,7 @@ def start_late_members(cluster: Cluster, processes: contextlib.ExitStack, contro
                "the nodes have joined")
     wait_until(lambda: "late-edge" in str(cluster.run_json("cluster show")["frontends"]),
                "the front end has joined")
+    wait_until(lambda: "accepting IKE" in read_log(cluster, "late-edge"), "the front end listens")
 
 
 @pytest.mark.parametrize("restarted_names, has_journal", [

@@ -49,6 +49,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A front end or node lacks a carrier, or does not reach a responder. Run `ipsecgw cluster show`.
+      - alert: IpsecgwCapacityLow
+        expr: max by (resource, group) (ipsecgw_scheduler_committed_utilization) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 90% of the capacity is sold, so admission will soon refuse tunnels. Run `ipsecgw cluster capacity`.
       - alert: IpsecgwProcessDown
         expr: up{job="ipsecgw"} == 0
         for: 5m

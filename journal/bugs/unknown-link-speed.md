@@ -9,7 +9,7 @@ interface, and roles on one card do not know of each other.
 
 **Cost.** Such machines admit less than before.
 
-**Still open.** The operator must set `capacity` for a limit that the machine cannot read, such as a hypervisor's, for a shaper with classes, and for a card that roles share.
+**Still open.** The operator must set `link_speed` for a limit that the machine cannot read, such as a hypervisor's, and for a shaper with classes. `shares_interfaces` covers a card that roles share.
 Measuring a link means filling it, which takes the committed packets of a running cluster. Refusing to start without a speed would stop most VMs at an upgrade.
 
 **Tests.** `test_standby_stays_within_the_link_of_its_virtual_addresses` and `test_capacity_stays_within_a_link_that_is_slower_than_it_reports`. The latter is expected to fail with the shaper at the link's other end.

@@ -22,6 +22,9 @@ from harness.cluster import ALL_DATA_PATHS, DATA_PATHS, Resource
 from harness.process import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, run_command
 
 RUN_COUNT = 3  # Of each scenario and test module.
+# They set `data_path: direct` only because the relay cannot pass them.
+DIRECT_SCENARIOS_FOR_DPDK = ("noisy_neighbor",)
+AUDIT_FAULTS = ("processes", "outages")
 SCENARIO_DIRECTORY = REPOSITORY_DIRECTORY / "scenarios"
 TESTS_DIRECTORY = REPOSITORY_DIRECTORY / "tests"
 PYTHON_MODULE = [sys.executable, "-B", "-m"]
@@ -45,10 +48,11 @@ def list_test_modules() -> list[str]:
 
 def plan_runs(name: str, output_directory: Path, data_paths: Sequence[str]) -> list[Run]:
     if name == "audit":
-        directories = {path: output_directory / f"audit-{path}" for path in data_paths}
-        return [Run(directory, [*PYTHON_MODULE, "audit", "local", "--output-dir", directory,
-                                "--", "--data-path", data_path])
-                for data_path, directory in directories.items()]
+        directories = {(faults, path): output_directory / f"audit-{faults}-{path}"
+                       for faults in AUDIT_FAULTS for path in data_paths}
+        return [Run(directory, [*PYTHON_MODULE, "audit", "local", "--faults", faults,
+                                "--output-dir", directory, "--", "--data-path", data_path])
+                for (faults, data_path), directory in directories.items()]
     runs = []
     if name not in list_scenarios():
         for index in range(RUN_COUNT):
@@ -60,7 +64,8 @@ def plan_runs(name: str, output_directory: Path, data_paths: Sequence[str]) -> l
         return runs
     cluster = yaml.safe_load((SCENARIO_DIRECTORY / f"{name}.yaml").read_text()).get("cluster", {})
     for data_path in data_paths:
-        if cluster.get("data_path", data_path) != data_path:
+        if (cluster.get("data_path", data_path) != data_path
+                and not (data_path == "dpdk" and name in DIRECT_SCENARIOS_FOR_DPDK)):
             continue
         for seed in random.sample(range(2**32), RUN_COUNT):
             directory = output_directory / f"{name}-{data_path}-{seed}"

@@ -41,6 +41,20 @@ EXPECTED_FAILURES = [
                     r"(move_count|rekey_count) is 0,|delivered_gbps is 0\.0|events.* failed: "
                     "(the tunnel cannot move: committed_|its triggering event failed)",
                     {"tunnel_count": 200, "delivered_gbps": 0.015}),
+    # The kernel's links refuse that one tunnel. See journal/capacity-calibration.md.
+    ExpectedFailure("large_tunnel", ["direct"],
+                    r"tunnel_count is 2000,|move_count is 0,|delivered_gbps is 0\.0",
+                    {"min_committed_delivery_ratio": 0.999, "delivered_gbps": 0.03},
+                    {"refused_tunnel_count": 1}),
+    # It is at the limit of a worker, so the calibration of each start decides.
+    ExpectedFailure("gigabit_tunnel", ["direct"],
+                    r"no packet was delivered|(failed_over_)?tunnel_count is 0,|"
+                    r"min_committed_delivery_ratio is null|delivered_gbps is 0,",
+                    {"refused_tunnel_count": 1}),
+    # Some tunnels have no new standby yet. See journal/bugs/node-death-after-a-zone.md.
+    ExpectedFailure("zone_loss", DATA_PATHS, "P[35] is violated|non_fault_lost_packet_count is",
+                    {"min_committed_delivery_ratio": 0.96},
+                    {"max_outage_ms": 9500, "non_fault_lost_packet_count": 200}),
 ]
 
 

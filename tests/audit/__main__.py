@@ -17,12 +17,14 @@ from pathlib import Path
 from audit.api_clients import ApiAccess
 from audit.check_access import check_access
 from audit.check_api import check_api
+from audit.check_routes import check_routes, uses_changing_route
 from audit.check_safety import check_safety
 from audit.check_service import check_service
 from audit.external_faults import probe_periodically, read_episodes
-from audit.faults import SINGLE_FAULT_COUNT, FaultInjector
+from audit.faults import SINGLE_FAULT_COUNT
+from audit.outages import OutageInjector
 from audit.record import Findings, Record
-from audit.run import PSK_PREFIX, AuditRun, FaultPhase
+from audit.run import PSK_PREFIX, AuditRun, FaultPhase, RollbackPhase
 from audit.sites import DeployedSite, LocalSite, Site
 from audit.traffic import MAX_PACKET_SIZE, MIN_PACKET_SIZE, Shape
 
@@ -35,16 +37,22 @@ MINIMUM_FIGURES = {
     "prefix_removal_count": 10, "reused_lease_count": 30, "token_use_count": 200,
     "shared_prefix_packet_count": 1_000, "peer_ike_rekey_count": 20, "gateway_ike_rekey_count": 20,
     "searched_log_count": 4, "transit_packet_count": 1_000, "echo_reply_count": 1_000}
-HOST_DEPENDENT_CHECKS = {"P3", "P4", "P5", "validity"}
+MINIMUM_ROUTER_FIGURES = {"checked_route_change_count": 20}
+HOST_DEPENDENT_CHECKS = {"P3", "P4", "P5", "route change", "validity"}
+CLUSTER_SIZES = {"processes": {"nodes": 6, "controllers": 3, "frontends": 2},
+                 "outages": {"zones": 3, "nodes": 9, "controllers": 3, "frontends": 3}}
 SAFETY_EXIT_STATUS = 3
+
+SiteAndFaults = tuple[Site, FaultPhase, RollbackPhase | None]
 
 
 def check_record(record: Record, log_directory: Path, has_time_limits: bool = True) -> Findings:
     findings = Findings(has_time_limits)
     packets = check_safety(record, findings)
     check_access(record, packets, findings)
-    check_service(record, [packet for packet in packets
-                           if packet.tunnel_index < len(record.tunnels)], findings)
+    check_service(record, [packet for packet in packets if packet.tunnel_index < len(record.tunnels)
+                           and not uses_changing_route(packet)], findings)
+    check_routes(record, packets, findings)
     check_api(record.calls, findings)
     secrets = [PSK_PREFIX, PSK_PREFIX.encode().hex()]
     secrets += [key[:16].hex() for tunnel in record.tunnels for child in tunnel.sas
@@ -54,7 +62,8 @@ def check_record(record: Record, log_directory: Path, has_time_limits: bool = Tr
         text = path.read_text(errors="replace").lower()
         if any(secret in text for secret in secrets):
             findings.add_violation("P6", f"{path} contains a key")
-    for name, minimum in MINIMUM_FIGURES.items():
+    for name, minimum in (MINIMUM_FIGURES | (MINIMUM_ROUTER_FIGURES if record.routers
+                                             else {})).items():
         if not findings.figures.get(name):
             findings.add_violation("validity", f"{name} is 0")
         elif findings.figures[name] < minimum:
@@ -77,13 +86,16 @@ def report_findings(findings: Findings) -> int:
 
 
 def create_record(arguments: argparse.Namespace, open_site: Callable[
-        [contextlib.ExitStack, Record], tuple[Site, FaultPhase]]) -> Record:
+        [contextlib.ExitStack, Record], SiteAndFaults]) -> Record:
     print(f"seed={arguments.seed}", flush=True)
     record = Record()
     try:
         with contextlib.ExitStack() as resources:
-            site, run_faults = open_site(resources, record)
-            AuditRun(site, record, arguments.seed, arguments.shape).record_history(run_faults)
+            site, run_faults, run_rollbacks = open_site(resources, record)
+            run = AuditRun(site, record, arguments.seed, arguments.shape)
+            if not arguments.static_only:
+                run.connect_routers_and_laptops()
+            run.record_history(run_faults, run_rollbacks)
     except Exception:  # The partial record may explain it.
         record.error = traceback.format_exc()
     return record
@@ -92,12 +104,19 @@ def create_record(arguments: argparse.Namespace, open_site: Callable[
 def audit_local_cluster(arguments: argparse.Namespace) -> int:
     directory = Path(tempfile.mkdtemp(prefix="ipsecgw-audit-", dir=arguments.output_dir))
 
-    def open_site(resources: contextlib.ExitStack, record: Record) -> tuple[Site, FaultPhase]:
-        site = LocalSite(resources, directory / "cluster", arguments.cluster_arguments)
-        return site, lambda request_probes: FaultInjector(
-            site.cluster, site.topology.gateway, random.Random(f"faults {arguments.seed}"),
-            request_probes, record.episodes, not arguments.untimed).run_all_episodes(
-                arguments.single_episodes, arguments.overlapping_episodes)
+    def open_site(resources: contextlib.ExitStack, record: Record) -> SiteAndFaults:
+        site = LocalSite(resources, directory / "cluster", arguments.cluster_arguments,
+                         CLUSTER_SIZES[arguments.faults])
+        make_injector = functools.partial(
+            OutageInjector, site.cluster, site.topology.gateway,
+            random.Random(f"faults {arguments.seed}"), episodes=record.episodes,
+            has_time_limits=not arguments.untimed)
+        if arguments.faults == "outages":
+            return (site, lambda request_probes: make_injector(request_probes).run_outages(),
+                    lambda request_probes, reconnect_devices: make_injector(
+                        request_probes).run_rollbacks(reconnect_devices))
+        return site, lambda request_probes: make_injector(request_probes).run_all_episodes(
+            arguments.single_episodes, arguments.overlapping_episodes), None
 
     record = create_record(arguments, open_site)
     findings = check_record(record, directory / "cluster" / "logs", not arguments.untimed)
@@ -114,7 +133,7 @@ def record_deployment(arguments: argparse.Namespace) -> int:
     record = create_record(arguments, lambda resources, _: (
         DeployedSite(resources, api, arguments.address, arguments.interface,
                      arguments.next_hop.split(",")),
-        functools.partial(probe_periodically, arguments.duration)))
+        functools.partial(probe_periodically, arguments.duration), None))
     with arguments.record as file:
         pickle.dump(record, file)
     print(record.error or "The record is complete.")
@@ -146,11 +165,16 @@ def parse_arguments() -> argparse.Namespace:
     workload.add_argument("--shape", type=parse_shape, action="append", default=[],
                           metavar="RATE,RUN_LENGTH,MAX_SIZE",
                           help="adds a tunnel with RATE packets/s each way; may be repeated")
+    workload.add_argument("--static-only", action="store_true",
+                          help="omit the BGP routers and the laptops that stay signed in")
     parser = argparse.ArgumentParser(prog="audit", description=__doc__)
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
 
     local = commands.add_parser("local", parents=[workload], help="start and audit a cluster")
     local.set_defaults(run_command=audit_local_cluster)
+    local.add_argument("--faults", choices=CLUSTER_SIZES, default="processes",
+                       help="`outages` are those of the store, the controllers and a zone, and "
+                            "rollbacks of the store (default: %(default)s)")
     local.add_argument("--overlapping-episodes", type=int, default=4,
                        help="episodes of 3 to 7 overlapping faults (default: %(default)s)")
     local.add_argument("--single-episodes", type=int, default=SINGLE_FAULT_COUNT, metavar="COUNT",

@@ -83,19 +83,26 @@ class ApiClient:
             index = self._random.choice((0, *self._random.sample(
                 range(len(self._record.tunnels)), 3)))
             tenant, name = self._record.tunnels[index].name.split("/")
-            start_time = time.time()
-            response = self.send_request("POST", f"/v1/tenants/{tenant}/tunnels/{name}/move", {})
-            if response.status == 200:
-                self._record.moves.append(Move(index, start_time, time.time()))
+            path, names = f"/v1/tenants/{tenant}/tunnels", [name]
+            if self._record.tunnels[index].is_laptop:
+                path = f"/v1/tenants/{tenant}/sessions"
+                names = [item["name"] for item in self.send_request("GET", path).body["items"]]
+            for name in names:
+                start_time = time.time()
+                if self.send_request("POST", f"{path}/{name}/move", {}).status == 200:
+                    self._record.moves.append(Move(index, start_time, time.time()))
 
     def drain_nodes_until(self, stop_event: threading.Event) -> None:
-        indices = {tunnel.name: index for index, tunnel in enumerate(self._record.tunnels)}
+        indices = {tunnel.name: index for index, tunnel in enumerate(self._record.tunnels)
+                   if not tunnel.is_laptop}
         while not stop_event.wait(self._random.uniform(1, 4)):
             nodes = {f"{tunnel['tenant']}/{tunnel['name']}": tunnel["node"]
                      for tunnel in self.send_request("GET", "/v1/tunnels").body["items"]}
-            names = sorted({nodes[name] for name in self._random.sample(sorted(indices), 2)})
+            names = sorted({nodes[name] for name in self._random.sample(sorted(indices), 2)}
+                           - {None})  # A tunnel has no node during its failover.
             start_time = time.time()
-            if self.send_request("POST", "/v1/nodes/drain", {"nodes": names}).status != 200:
+            if not names or self.send_request("POST", "/v1/nodes/drain",
+                                              {"nodes": names}).status != 200:
                 continue
             self._record.moves.extend([Move(index, start_time, time.time())
                                        for name, index in indices.items() if nodes[name] in names])

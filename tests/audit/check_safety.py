@@ -2,6 +2,7 @@
 
 import collections
 import ipaddress
+import socket
 from dataclasses import dataclass
 
 from audit import esp
@@ -60,6 +61,9 @@ class _CaptureDecoder:
                     esp.EspCipher(sa.outbound_spi, sa.outbound_key, tunnel.uses_esn))
                 self._receivers[tunnel.peer_port, sa.inbound_spi] = (
                     index, child, esp.EspCipher(sa.inbound_spi, sa.inbound_key, tunnel.uses_esn))
+        self._rollbacks = [episode for episode in record.episodes if episode.is_rollback]
+        self._router_indices = {router.tunnel_index for router in record.routers}
+        self._stream_bytes: dict[tuple[int, bytes, int], int] = {}
         self._sent_esp: set[bytes] = set()
         self._used_values: set[tuple[bytes, str, int]] = set()
         self._highest_numbers: dict[bytes, int] = {}
@@ -76,7 +80,8 @@ class _CaptureDecoder:
         self._sent_esp.add(datagram.payload)
         ciphers = self._senders[int.from_bytes(datagram.payload[:4], "big")]
         packets = (cipher.decrypt_packet(datagram.payload) for cipher in ciphers)
-        self.add_sent_packet(next(filter(None, packets)), datagram.time)
+        if (data := next(filter(None, packets)))[9] != socket.IPPROTO_TCP:
+            self.add_sent_packet(data, datagram.time)
 
     def add_received_esp(self, datagram: CapturedDatagram) -> None:
         spi, number, iv = esp.HEADER.unpack_from(datagram.payload)
@@ -93,6 +98,9 @@ class _CaptureDecoder:
                                                    f"{name}={value} at {datagram.time:.3f}")
             self._used_values.add((key, name, value))
         self._highest_numbers[key] = max(number, self._highest_numbers.get(key, 0))
+        if data[9] == socket.IPPROTO_TCP and index in self._router_indices:
+            self._add_bgp_segment(index, data[20:], datagram.time)
+            return
         packet = self._match_packet(data, datagram.time, tunnel_index=index)
         if (packet and number > self._highest_numbers[key] - PEER_WINDOW_SIZE
                 and datagram.time < child.deletion_time + DELETED_SA_LINGER_SECONDS):
@@ -103,10 +111,11 @@ class _CaptureDecoder:
                                         vni=int.from_bytes(datagram.payload[4:7], "big")):
             packet.arrival_time = datagram.time
 
-    def add_received_ike(self, message: bytes) -> None:
+    def add_received_ike(self, message: bytes, time: float) -> None:
         """Only an INFORMATIONAL message or the refusal of a handshake may be encrypted anew.
 
         Neither is stored, so a second controller may answer the same request, with another IV.
+        After a rollback, the gateway cannot know which message IDs it has used.
         """
         spis, exchange = message[:16], message[18]
         if exchange != Exchange.IKE_SA_INIT and message[16] == PayloadType.NOTIFY:
@@ -117,12 +126,21 @@ class _CaptureDecoder:
         is_refusal = (exchange, message[16], message[28]) == (Exchange.IKE_AUTH, PayloadType.SK,
                                                               PayloadType.NOTIFY)
         values = {} if exchange == Exchange.IKE_SA_INIT else {("IV", message[32:40]): message}
-        if exchange in (Exchange.IKE_AUTH, Exchange.CREATE_CHILD_SA):
+        if exchange in (Exchange.IKE_AUTH, Exchange.CREATE_CHILD_SA) and not any(
+                episode.start_time < time < episode.recovery_time for episode in self._rollbacks):
             values["message ID", message[19:24]] = b"refusal" if is_refusal else message
         for (name, field), value in values.items():
             if self._ike_messages.setdefault((name, spis + field), value) != value:
                 self._findings.add_violation("P1", f"IKE SA {spis.hex()} reused its {name}")
         self._findings.increment_figure("ike_message_count")
+
+    def _add_bgp_segment(self, tunnel_index: int, segment: bytes, time: float) -> None:
+        """A controller that takes a session over must retransmit its predecessor's bytes."""
+        payload = segment[4 * (segment[12] >> 4):]
+        if any(self._stream_bytes.setdefault((tunnel_index, segment[:4], number), value) != value
+               for number, value in enumerate(payload, int.from_bytes(segment[4:8], "big"))):
+            self._findings.add_violation("BGP", f"{self._tunnels[tunnel_index].name} got other "
+                                                f"bytes in a retransmission at {time:.3f}")
 
     def _is_destination(self, expected: TunnelRecord, vni: int | None,
                         tunnel_index: int | None) -> bool:
@@ -178,7 +196,7 @@ def check_safety(record: Record, findings: Findings) -> list[Packet]:
     for datagram in record.wan_datagrams:
         if datagram.payload.startswith(NON_ESP_MARKER):
             if datagram.is_from_gateway:
-                decoder.add_received_ike(datagram.payload[len(NON_ESP_MARKER):])
+                decoder.add_received_ike(datagram.payload[len(NON_ESP_MARKER):], datagram.time)
         elif not datagram.is_from_gateway:
             decoder.add_sent_esp(datagram)
         elif datagram.payload != NAT_KEEPALIVE:

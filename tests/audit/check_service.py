@@ -21,7 +21,7 @@ def _is_lost_or_late(packet: Packet) -> bool:
             or packet.arrival_time > packet.send_time + MAX_TRANSIT_SECONDS)
 
 
-def _select_packets(packets: list[Packet], start_time: float, end_time: float) -> list[Packet]:
+def select_packets(packets: list[Packet], start_time: float, end_time: float) -> list[Packet]:
     start, end = (bisect.bisect(packets, time, key=lambda packet: packet.send_time)
                   for time in (start_time, end_time))
     return packets[start:end]
@@ -54,8 +54,8 @@ def _check_outage(episode: Episode, packets: list[Packet], findings: Findings) -
     """Return the time until which episode explains losses."""
     if not episode.is_tolerated:
         return episode.recovery_time
-    observed = _select_packets(packets, episode.start_time - MAX_TRANSIT_SECONDS,
-                               episode.repair_time)
+    observed = select_packets(packets, episode.start_time - MAX_TRANSIT_SECONDS,
+                              episode.repair_time)
     end_time = max([episode.start_time, *(packet.arrival_time or packet.send_time
                                           for packet in observed if _is_lost_or_late(packet))])
     findings.figures[f"resumption_seconds ({episode.description})"] = round(
@@ -77,8 +77,7 @@ def _check_negotiations(record: Record, tunnel: TunnelRecord, findings: Findings
         if new.is_from_gateway and age < tunnel.gateway_lifetime / 2:
             failures.append((new.creation_time, f"a child SA was replaced after {age:.3f} s"))
     for time, description in failures:
-        if not any(episode.start_time <= time <= episode.recovery_time
-                   for episode in record.episodes if not episode.is_tolerated):
+        if not record.exceeds_tolerance_at(time):
             findings.add_violation("P3", f"{tunnel.name} at {time:.3f}: {description}")
 
 
@@ -130,7 +129,7 @@ def check_service(record: Record, packets: list[Packet], findings: Findings) -> 
     outage_ends = [_check_outage(episode, packets, findings) for episode in record.episodes]
     outage_starts = [episode.start_time - MAX_TRANSIT_SECONDS for episode in record.episodes]
     for start_time, end_time in zip([0.0, *outage_ends], [*outage_starts, float("inf")]):
-        for packet in _select_packets(packets, start_time, end_time):
+        for packet in select_packets(packets, start_time, end_time):
             packets_by_tunnel[packet.tunnel_index].append(packet)
 
     for index, tunnel in enumerate(record.tunnels):
@@ -139,9 +138,9 @@ def check_service(record: Record, packets: list[Packet], findings: Findings) -> 
         move_bins: set[int] = set()
         for move in (move for move in record.moves
                      if move.tunnel_index in (index, tunnel.transit_index)):
-            if window := _select_packets(packets_by_tunnel[index],
-                                         move.start_time - MOVE_MARGIN_SECONDS,
-                                         move.end_time + MOVE_MARGIN_SECONDS):
+            if window := select_packets(packets_by_tunnel[index],
+                                        move.start_time - MOVE_MARGIN_SECONDS,
+                                        move.end_time + MOVE_MARGIN_SECONDS):
                 _check_move(tunnel, window, findings)
                 move_bins.update(int(packet.send_time / BIN_SECONDS) for packet in window)
         _check_throughput(tunnel, packets_by_tunnel[index], move_bins, findings)

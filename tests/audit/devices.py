@@ -20,7 +20,6 @@ from harness.pki import Credential
 from harness.traffic_history import IKE_RESPONSE_FLAG, NON_ESP_MARKER
 
 X509_ENCODING, AUTH_ECDSA_P256, CFG_REQUEST, INTERNAL_IP4_ADDRESS = 4, 9, 1, 1
-MAX_TRANSMISSION_COUNT = 6
 
 
 class Device(ike.IkeInitiator):
@@ -28,6 +27,7 @@ class Device(ike.IkeInitiator):
         super().__init__(config, self._exchange_message)
         self.socket = udp_socket
         self.host = host
+        self.timeout_seconds = 3  # For each request.
         self.offered_sa: ike.ChildSa | None = None  # Without the gateway's SPI.
         self._sequence_numbers = itertools.count(1)
 
@@ -46,17 +46,19 @@ class Device(ike.IkeInitiator):
 
     def _exchange_message(self, request: bytes) -> bytes:
         self.socket.settimeout(RETRANSMISSION_SECONDS)
-        deadline = time.time() + MAX_TRANSMISSION_COUNT * RETRANSMISSION_SECONDS
+        deadline = time.time() + self.timeout_seconds
         while time.time() < deadline:
             self.socket.send(NON_ESP_MARKER + request)
+            # ESP packets can fill the socket's buffer, and keep recv() from timing out.
+            retransmission_time = time.time() + RETRANSMISSION_SECONDS
             with contextlib.suppress(TimeoutError):
-                while time.time() < deadline:
+                while time.time() < retransmission_time:
                     response = self.socket.recv(65535).removeprefix(NON_ESP_MARKER)
                     if (response[:8] == request[:8] and response[20:24] == request[20:24]
                             and response[19] & IKE_RESPONSE_FLAG
                             and response[ike.FIRST_PAYLOAD_OFFSET] != PayloadType.NOTIFY):
                         return response
-        raise TimeoutError(f"no response to {MAX_TRANSMISSION_COUNT} transmissions")
+        raise TimeoutError(f"no response within {self.timeout_seconds} s")
 
 
 class CertificateDevice(Device):

@@ -31,6 +31,7 @@ class Fault(NamedTuple):
     process_name: str
     delay: float = 0
     duration: float = LONG_FAULT_SECONDS
+    reachable_names: tuple[str, ...] = ()  # The processes on its side of a partition.
 
 
 class FaultInjector:
@@ -96,13 +97,7 @@ class FaultInjector:
                 self._request_probes()  # The first packets of the idle tunnels.
             list(injections)
         repair_time = time.time()
-        # A front end that makes no progress is killed by a sibling.
-        expected_names = {fault.process_name for fault in faults if fault.effect == "kill" or (
-            fault.effect == "pause" and fault.process_name in self._list_names("frontend"))}
-        exited_names = self._processes.keys() - self._cluster.list_processes().keys()
-        assert exited_names <= expected_names, f"{exited_names - expected_names} exited"
-        self._cluster.run_json("cluster up")
-        self._processes = self._cluster.list_processes()
+        self._restart_processes(faults)
         if not is_tolerated:
             if not self._has_time_limits:  # New child SAs need answers from the audit's devices.
                 wait_until(self._have_tunnels_resumed, "every tunnel has resumed")
@@ -112,28 +107,40 @@ class FaultInjector:
         self._request_probes()
         time.sleep(0.5)
 
+    def _restart_processes(self, faults: list[Fault]) -> None:
+        # A front end that makes no progress is killed by a sibling.
+        expected_names = {fault.process_name for fault in faults if fault.effect == "kill" or (
+            fault.effect == "pause" and fault.process_name in self._list_names("frontend"))}
+        exited_names = self._processes.keys() - self._cluster.list_processes().keys()
+        assert exited_names <= expected_names, f"{exited_names - expected_names} exited"
+        self._cluster.run_json("cluster up")
+        self._processes = self._cluster.list_processes()
+
     def _have_tunnels_resumed(self) -> bool:
         reasons = self._cluster.run_json("cluster show")["unready_reasons"]
         return not any("have not resumed" in reason for reason in reasons)
 
     def _inject_fault(self, fault: Fault, report_start: Callable[[], None]) -> None:
-        pid = self._processes[fault.process_name]["pid"]
         time.sleep(fault.delay)
-        if fault.effect in PARTITION_DIRECTIONS or fault.effect == LEDGER_PARTITION:
-            self._partition_process(fault, report_start)
-            return
         report_start()
-        os.kill(pid, signal.SIGKILL if fault.effect == "kill" else signal.SIGSTOP)
-        time.sleep(fault.duration)
-        if fault.effect == "pause":
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGCONT)
-
-    def _partition_process(self, fault: Fault, report_start: Callable[[], None]) -> None:
-        roles = ["node"] if fault.effect == LEDGER_PARTITION else ROLES
-        peers = set(self._list_names(*roles)) - {fault.process_name}
-        report_start()
-        with inject_fault(self._namespace, "impair", state_dir=self._cluster.state_directory,
-                          process=fault.process_name, peer=",".join(peers), loss="100%",
-                          direction=PARTITION_DIRECTIONS.get(fault.effect, "send")):
+        with self._start_fault(fault):
             time.sleep(fault.duration)
+
+    def _start_fault(self, fault: Fault) -> contextlib.ExitStack:
+        """Closing the result ends a pause or a partition."""
+        repair = contextlib.ExitStack()
+        pid = self._processes[fault.process_name]["pid"]
+        if fault.effect == "kill":
+            os.kill(pid, signal.SIGKILL)
+        elif fault.effect == "pause":
+            os.kill(pid, signal.SIGSTOP)
+            repair.enter_context(contextlib.suppress(ProcessLookupError))
+            repair.callback(os.kill, pid, signal.SIGCONT)
+        else:
+            roles = ["node"] if fault.effect == LEDGER_PARTITION else ROLES
+            peers = set(self._list_names(*roles)) - {fault.process_name, *fault.reachable_names}
+            repair.enter_context(inject_fault(
+                self._namespace, "impair", state_dir=self._cluster.state_directory,
+                process=fault.process_name, peer=",".join(peers), loss="100%",
+                direction=PARTITION_DIRECTIONS.get(fault.effect, "send")))
+        return repair

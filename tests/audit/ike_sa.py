@@ -45,6 +45,11 @@ class IkeSa(ike.IkeInitiator):
     def is_transmission_due(self) -> bool:
         return time.time() >= self._send_time + RETRANSMISSION_SECONDS
 
+    def continue_handshake(self, initiator: ike.IkeInitiator) -> None:
+        """Take over the IKE SA that initiator has established."""
+        for name in ("_spi_i", "_spi_r", "_sk_d", "_sk_ei", "_sk_er", "_message_ids"):
+            setattr(self, name, getattr(initiator, name))
+
     def derive_child_keys(self, seed: bytes, key_size: int) -> tuple[bytes, ...]:
         return ike.derive_keys(self._sk_d, seed, [key_size] * 2)
 

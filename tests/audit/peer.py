@@ -1,19 +1,23 @@
-"""A device that rekeys its SAs, answers the gateway's requests, and never reconnects."""
+"""A device that rekeys its SAs, answers the gateway's requests, and reconnects on command."""
 
+import dataclasses
 import itertools
 import os
 import socket
 import struct
+import threading
 import time
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
+from audit.devices import Device, Laptop
 from audit.esp import EspCipher
 from audit.ike_sa import IkeSa
 from audit.record import SaRecord, TunnelRecord
 from harness import ike_initiator as ike
 from harness.ike_initiator import Payloads, PayloadType
+from harness.pki import Credential
 from harness.traffic_history import Exchange
 
 REKEY_SA, TEMPORARY_FAILURE = 16393, 43
@@ -43,20 +47,43 @@ def encode_ike_rekey(spi: bytes, nonce: bytes, key: X25519PrivateKey) -> Payload
 
 
 class Peer:
-    """Connects through udp_socket on construction. Later messages go to handle_message()."""
+    """Connects through udp_socket on construction. Later messages go to handle_message().
+
+    With a credential, it is a laptop, and host is its leased address.
+    """
 
     def __init__(self, config: ike.InitiatorConfig, udp_socket: socket.socket,
-                 tunnel: TunnelRecord, child_lifetime: float, ike_lifetime: float) -> None:
+                 tunnel: TunnelRecord, child_lifetime: float, ike_lifetime: float,
+                 host: str = "", credential: Credential | None = None) -> None:
         self.socket = udp_socket
-        self._config = config
+        self.host = host
+        self._config = self._handshake_config = config
+        self._credential = credential
         self._tunnel = tunnel
         self._child_lifetime, self._ike_lifetime = child_lifetime, ike_lifetime
         self._children: list[SaRecord] = []  # Traffic uses the first.
+        self._rekeyed_spis: set[bytes] = set()  # Outbound, of the children that it has replaced.
         self._senders: dict[int, tuple[EspCipher, itertools.count[int]]] = {}
-        self._ike_sa = IkeSa(config, udp_socket)
-        self._add_child(self._ike_sa.establish_child_sa(), is_from_gateway=False)
-        self._ike_sas = {self._ike_sa.spis: self._ike_sa}  # With those that were replaced.
         self._closing_sa: IkeSa | None = None  # Until the gateway confirms its deletion.
+        if credential:
+            self.reconnect(threading.Lock())
+        else:
+            ike_sa = IkeSa(config, udp_socket)
+            self._replace_all_sas(ike_sa, ike_sa.establish_child_sa())
+
+    def reconnect(self, lock: threading.Lock) -> None:
+        """Repeat the handshake, as after dead peer detection. Other methods' callers hold lock."""
+        device = (Laptop(self._handshake_config, self.socket, self._credential) if self._credential
+                  else Device(self._handshake_config, self.socket, self.host))
+        device.timeout_seconds = REQUEST_TIMEOUT_SECONDS
+        sa = device.establish_child_sa()
+        with lock:
+            self.host = device.host
+            if self._credential:
+                self._config = dataclasses.replace(self._config, local_prefix=f"{self.host}/32")
+            ike_sa = IkeSa(self._config, self.socket)
+            ike_sa.continue_handshake(device)
+            self._replace_all_sas(ike_sa, sa)
 
     def encrypt_packet(self, packet: bytes) -> bytes:
         child = self._children[0] if self._children else self._tunnel.sas[-1]
@@ -99,6 +126,13 @@ class Peer:
             self._closing_sa = None
         elif ike_sa is self._ike_sa and ike_sa.is_known_to_gateway:
             self._record_failure("an unprotected notification")
+
+    def _replace_all_sas(self, ike_sa: IkeSa, sa: ike.ChildSa) -> None:
+        self._ike_sa = ike_sa
+        self._ike_sas = {ike_sa.spis: ike_sa}  # With those that rekeys have replaced.
+        self._closing_sa = None
+        self._children.clear()
+        self._add_child(sa, is_from_gateway=False)
 
     def _check_rekey_response(self, response: dict[int, bytes]) -> bool:
         """Return whether the gateway accepted the rekey."""
@@ -153,6 +187,7 @@ class Peer:
                 return
             self._derive_child(nonce + response[PayloadType.NONCE], spi, response, False)
             self._children = [child for child in self._children if child is not old_child]
+            self._rekeyed_spis.add(old_child.sa.outbound_spi.to_bytes(4, "big"))
             self._ike_sa.queue_request(Exchange.INFORMATIONAL, encode_delete([old_spi]),
                                        record_deletion)
 
@@ -174,6 +209,9 @@ class Peer:
             return REFUSAL
         if request[PayloadType.SA][5] == ike.PROTOCOL_IKE:
             return self._answer_ike_rekey(request)
+        # In a collision, the gateway's response may overtake its request (RFC 7296, section 2.8.1).
+        if request.get(REKEY_SA, b"")[4:] in self._rekeyed_spis:
+            return REFUSAL
         return self._answer_child_rekey(request)
 
     def _answer_child_rekey(self, request: dict[int, bytes]) -> Payloads:

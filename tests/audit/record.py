@@ -15,6 +15,7 @@ LABEL = struct.Struct("!HBxI")
 LABEL_RANGE = slice(28, 28 + LABEL.size)
 VXLAN_OVERHEAD = 22
 OUTAGE_LIMIT_SECONDS = 3.0
+CHANGING_PREFIX, CHANGING_HOST = "10.7.0.0/24", "10.7.0.1"
 
 
 class CapturedDatagram(NamedTuple):
@@ -45,6 +46,7 @@ class TunnelRecord:
     shared_prefix: str = ""  # Tunnels of one VNI with the same one may get each other's packets.
     ike_rekey_counts: Counter[str] = field(default_factory=Counter)  # By initiator.
     transit_index: int | None = None  # Of the tunnel to which it sends TRANSIT packets.
+    is_laptop: bool = False
 
 
 @dataclass(frozen=True)
@@ -56,6 +58,27 @@ class Episode:
     start_time: float
     repair_time: float
     recovery_time: float
+    is_rollback: bool = False  # The store lost the writes since start_time.
+    # From repair_time, which then only ends the observation, to the repair of accumulated faults.
+    repair_delay: float = 0
+
+
+@dataclass
+class RouteChange:
+    """Of CHANGING_PREFIX. A new session starts without that prefix."""
+
+    is_announced: bool
+    send_time: float
+    acknowledgement_time: float = float("inf")  # By the gateway's TCP.
+
+
+@dataclass
+class RouterRecord:
+    tunnel_index: int
+    changes: list[RouteChange] = field(default_factory=list)
+    resets: list[tuple[float, str]] = field(default_factory=list)
+    advertised_prefixes: set[str] = field(default_factory=set)  # By the gateway, as is the next.
+    withdrawn_prefixes: set[str] = field(default_factory=set)
 
 
 @dataclass(frozen=True)
@@ -113,6 +136,7 @@ class Record:
     moves: list[Move] = field(default_factory=list)
     calls: list[Call] = field(default_factory=list)
     grants: list[Grant] = field(default_factory=list)
+    routers: list[RouterRecord] = field(default_factory=list)
     token_uses: list[TokenUse] = field(default_factory=list)
     # The gateway may have completed each of these. Its shared_prefix is the pool of its address.
     timed_out_handshakes: list[TunnelRecord] = field(default_factory=list)
@@ -121,6 +145,10 @@ class Record:
     def list_all_tunnels(self) -> list[TunnelRecord]:
         """A packet's label has an index into the result."""
         return self.tunnels + [grant.tunnel for grant in self.grants]
+
+    def exceeds_tolerance_at(self, time: float) -> bool:
+        return any(episode.start_time <= time <= episode.recovery_time
+                   for episode in self.episodes if not episode.is_tolerated)
 
 
 @dataclass

@@ -50,7 +50,7 @@ class Site(abc.ABC):
 
 class LocalSite(Site):
     def __init__(self, resources: contextlib.ExitStack, state_directory: Path,
-                 cluster_arguments: list[str]) -> None:
+                 cluster_arguments: list[str], size_options: dict[str, int]) -> None:
         self.topology = topology = NamespaceTopology(resources)
         # With no front end running, ICMP errors would fail the next send on a peer's socket.
         topology.gateway.drop_outgoing_packets("ip protocol icmp")
@@ -59,9 +59,8 @@ class LocalSite(Site):
             manage_cluster(state_directory, topology.gateway.command_prefix))
         self.cluster.first_start_options.clear()
         prepare_link_faults(topology.gateway, self.cluster)
-        self.cluster.run_json(" ".join(["cluster up", *cluster_arguments]), nodes=6, controllers=3,
-                              frontends=2, gateway_address=GATEWAY_ADDRESS,
-                              vxlan_address=VXLAN_ADDRESS)
+        self.cluster.run_json(" ".join(["cluster up", *cluster_arguments]), **size_options,
+                              gateway_address=GATEWAY_ADDRESS, vxlan_address=VXLAN_ADDRESS)
         api = ApiAccess(self.cluster.run_json("cluster status")["api_endpoints"],
                         self.cluster.credentials_directory / "api-token",
                         self.cluster.credentials_directory / "api-ca.pem")

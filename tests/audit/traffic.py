@@ -9,8 +9,11 @@ import time
 from dataclasses import dataclass, field
 
 from audit.peer import Peer
-from audit.record import ECHO, INBOUND, LABEL, LABEL_RANGE, OUTBOUND, VXLAN_OVERHEAD, Record
+from audit.record import (CHANGING_HOST, ECHO, INBOUND, LABEL, LABEL_RANGE, OUTBOUND,
+                          VXLAN_OVERHEAD, Record)
+from audit.router import Router
 from audit.sites import Site
+from harness.bgp_daemons import DEVICE_INSIDE_ADDRESS, GATEWAY_INSIDE_ADDRESS
 from harness.cluster import CLOUD_HOST, ROUTER_MAC, Resource
 from harness.traffic_history import NON_ESP_MARKER
 
@@ -18,7 +21,6 @@ MIN_PACKET_SIZE, MAX_PACKET_SIZE = 40, 1400
 TICK_SECONDS = 0.02
 MAX_LAG_SECONDS = 0.1  # Catching up on more would exceed the commitments.
 REPLAYING_TUNNELS_PER_TICK = 4
-GATEWAY_INSIDE_ADDRESS, DEVICE_INSIDE_ADDRESS = "169.254.10.1", "169.254.10.2"
 ICMP_ECHO_REPLY, ICMP_ECHO_REQUEST = 0, 8
 
 
@@ -28,6 +30,12 @@ class Shape:
     directions: tuple[int, ...] = (INBOUND, OUTBOUND)
     run_length: int = 1
     max_size: int = MAX_PACKET_SIZE
+
+    def compute_commitment(self) -> dict[str, int]:
+        packet_rate = (int(max(2, len(self.directions)) * self.packet_rate)
+                       + 10 * self.run_length + 20)
+        return {"committed_rate": 8 * self.max_size * packet_rate,
+                "committed_packet_rate": packet_rate}
 
 
 def sample_shapes(generator: random.Random, count: int) -> list[Shape]:
@@ -46,9 +54,9 @@ def sample_shapes(generator: random.Random, count: int) -> list[Shape]:
 class Flow:
     shape: Shape
     peer: Peer
-    office_host: str
     vxlan_header: bytes
     transit_host: str = ""
+    router: Router | None = None
     delivered_esp: list[bytes] = field(default_factory=list)
 
 
@@ -83,6 +91,7 @@ class TrafficGenerator:
         self.flows: list[Flow] = []
         self._site = site
         self._record = record
+        self.lock = threading.Lock()  # It protects the peers.
         self._random = generator
         self._packet_count = 0
         self._undelivered_esp: dict[bytes, tuple[Flow, bytes]] = {}
@@ -99,19 +108,21 @@ class TrafficGenerator:
                           for direction in flow.shape.directions)
         tick_time = time.time()
         while not stop_event.wait(0.001):
-            current_time = time.time()
-            while arrivals[0][0] < current_time:
-                due_time, index, direction = arrivals[0]
-                shape = self.flows[index].shape
-                for _ in range(shape.run_length):
-                    self._send_packet(index, direction)
-                gap = self._random.uniform(0.2, 1.8) * shape.run_length / shape.packet_rate
-                due_time = max(due_time, current_time - MAX_LAG_SECONDS)
-                heapq.heapreplace(arrivals, (due_time + gap, index, direction))
-            while tick_time < current_time:
-                tick_time = max(tick_time, current_time - MAX_LAG_SECONDS) + TICK_SECONDS
-                self._run_tick()
-            self.read_captures()
+            with self.lock:
+                current_time = time.time()
+                while arrivals[0][0] < current_time:
+                    due_time, index, direction = arrivals[0]
+                    shape = self.flows[index].shape
+                    for _ in range(shape.run_length):
+                        self._send_packet(index, direction)
+                    gap = self._random.uniform(0.2, 1.8) * shape.run_length / shape.packet_rate
+                    due_time = max(due_time, current_time - MAX_LAG_SECONDS)
+                    heapq.heapreplace(arrivals, (due_time + gap, index, direction))
+                while tick_time < current_time:
+                    tick_time = max(tick_time, current_time - MAX_LAG_SECONDS) + TICK_SECONDS
+                    self._run_tick()
+                self._send_bgp_segments()
+                self.read_captures()
 
     def read_captures(self) -> None:
         wan_datagrams, vxlan_datagrams = self._site.read_captures()
@@ -124,9 +135,17 @@ class TrafficGenerator:
                 flow.peer.handle_message(datagram.payload[len(NON_ESP_MARKER):])
             elif flow.transit_host:
                 self._record_delivery(flow.peer.decrypt_packet(datagram.payload) or b"")
+            elif (flow.router and (packet := flow.peer.decrypt_packet(datagram.payload))
+                  and packet[9] == socket.IPPROTO_TCP):
+                flow.router.write_packet(packet)
         for datagram in vxlan_datagrams:
             self._record.vxlan_datagrams.append(datagram)
             self._record_delivery(datagram.payload[VXLAN_OVERHEAD:])
+
+    def _send_bgp_segments(self) -> None:
+        for flow in self.flows:
+            for packet in flow.router.read_packets() if flow.router else ():
+                flow.peer.socket.send(flow.peer.encrypt_packet(packet))
 
     def _record_delivery(self, packet: bytes) -> None:
         if entry := self._undelivered_esp.pop(packet[LABEL_RANGE], None):
@@ -153,13 +172,18 @@ class TrafficGenerator:
 
     def _send_packet(self, index: int, direction: int) -> None:
         flow = self.flows[index]
+        host = flow.peer.host
+        if flow.router:
+            if len(flow.router.record.changes) < 2:  # The gateway may not have its route yet.
+                return
+            host = self._random.choice((host, CHANGING_HOST))
         self._packet_count += 1
         label = LABEL.pack(index, direction, self._packet_count)
         size = self._random.choice((MIN_PACKET_SIZE, flow.shape.max_size,
                                     self._random.randint(MIN_PACKET_SIZE, flow.shape.max_size)))
         payload = label + self._random.randbytes(size - LABEL_RANGE.stop)
         if direction == OUTBOUND:
-            packet = build_packet(CLOUD_HOST, flow.office_host, payload)
+            packet = build_packet(CLOUD_HOST, host, payload)
             self._site.send_vxlan(flow.vxlan_header + packet)
             return
         if direction == ECHO:
@@ -167,7 +191,7 @@ class TrafficGenerator:
                                        ICMP_ECHO_REQUEST, payload)
         else:
             destination = CLOUD_HOST if direction == INBOUND else flow.transit_host
-            packet = build_packet(flow.office_host, destination, payload)
+            packet = build_packet(host, destination, payload)
         esp_packet = flow.peer.encrypt_packet(packet)
         self._undelivered_esp[label] = (flow, esp_packet)
         flow.peer.socket.send(esp_packet)

@@ -63,6 +63,10 @@ class Cluster:
     def run_text(self, command: str, **options: object) -> str:
         return run_command(self._make_arguments(command, options)).stdout
 
+    def run_for_warnings(self, command: str, **options: object) -> str:
+        """Require the command to succeed, and return its standard error."""
+        return run_command(self._make_arguments(command, options)).stderr
+
     def run_json(self, command: str, **options: object) -> Resource:
         resource: Resource = json.loads(self.run_text(command, **options, output="json"))
         return resource
@@ -91,6 +95,11 @@ class Cluster:
     def list_processes(self) -> dict[str, Resource]:
         processes = self.run_json("cluster status")["processes"]
         return {process["name"]: process for process in processes}
+
+    def get_tenant_settings(self, name: str) -> Resource:
+        """Omit the enforced rates, which follow the pool's free capacity up to a second later."""
+        return {field: value for field, value in self.run_json(f"tenant show {name}").items()
+                if not field.startswith("enforced_max_committed_")}
 
     def get_node_states(self) -> dict[str, str]:
         return {node["name"]: node["state"] for node in self.run_json("node list")["nodes"]}

@@ -28,6 +28,7 @@ TRANSFORM_ENCR, TRANSFORM_PRF, TRANSFORM_DH, TRANSFORM_ESN = 1, 2, 4, 5
 ENCR_AES_GCM_16, PRF_HMAC_SHA2_256, DH_CURVE25519 = 20, 5, 31
 NAT_DETECTION_NOTIFY_TYPES = (16388, 16389)
 COOKIE_NOTIFY_TYPE = struct.pack("!H", 16390)
+MIN_STATUS_NOTIFY_TYPE = 16384
 KEY_LENGTH_ATTRIBUTE = 0x800E
 ID_FQDN, AUTH_SHARED_KEY = 2, 2
 IV_SIZE, ICV_SIZE, SALT_SIZE = 8, 16, 4
@@ -94,11 +95,14 @@ def encode_payloads(payloads: Payloads) -> bytes:
 
 
 def decode_payloads(payload_type: int, data: bytes) -> dict[int, bytes]:
-    """Return the body of the last payload of each type."""
+    """Return the body of the last payload of each type, and of each status notification type."""
     bodies = {}
     while payload_type != 0:
         next_type, length = PAYLOAD_HEADER.unpack_from(data)
-        bodies[payload_type] = data[PAYLOAD_HEADER.size:length]
+        body = bodies[payload_type] = data[PAYLOAD_HEADER.size:length]
+        notify_type = int.from_bytes(body[2:4], "big")
+        if payload_type == PayloadType.NOTIFY and notify_type >= MIN_STATUS_NOTIFY_TYPE:
+            bodies[notify_type] = body
         payload_type, data = next_type, data[length:]
     return bodies
 

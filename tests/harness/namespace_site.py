@@ -39,6 +39,18 @@ class NamespaceTopology:
         self.gateway.disable_offloads("wan0")
         self.gateway.disable_offloads("vtep0")
         self.office.run_commands(f"ip address add {OFFICE_HOST}/32 dev lo")
+        self.link_count = 0
+
+    def add_namespace(self) -> NetworkNamespace:
+        """Return a namespace with the address 198.18.N.2 on link N of the gateway."""
+        namespace = self.resources.enter_context(contextlib.closing(NetworkNamespace()))
+        interface, subnet = f"link{self.link_count}", f"198.18.{self.link_count}"
+        self.link_count += 1
+        self.gateway.add_link(interface, f"{subnet}.1", namespace, f"{subnet}.2")
+        for end in (namespace, self.gateway):
+            end.disable_offloads(interface)
+        namespace.run_commands(f"ip route add default via {subnet}.1")
+        return namespace
 
 
 class NamespaceSite(NamespaceTopology):

@@ -34,12 +34,12 @@ def format_prefix_options(option: str, hosts: Sequence[str]) -> str:
 
 
 def probe_path(sender: NetworkNamespace, source: str, receiver: NetworkNamespace, destination: str,
-               port: int = 0) -> bool:
+               port: int = 0, timeout: float = PROBE_TIMEOUT_SECONDS) -> bool:
     """Return whether one UDP datagram arrives."""
     with sender.open_udp_socket() as output, receiver.open_udp_socket() as listener:
         output.bind((source, port))
         listener.bind((destination, port))
-        listener.settimeout(PROBE_TIMEOUT_SECONDS)
+        listener.settimeout(timeout)
         try:
             output.sendto(b"probe", listener.getsockname())
             return listener.recv(100) == b"probe"

@@ -8,7 +8,8 @@ from harness.office import OfficeSite
 from harness.process import REPOSITORY_DIRECTORY
 
 # `make previous-release` builds it.
-PREVIOUS_IPSECGW = REPOSITORY_DIRECTORY / "build/previous/build/release/bin/ipsecgw"
+PREVIOUS_DIRECTORY = REPOSITORY_DIRECTORY / "build/previous"
+PREVIOUS_IPSECGW = PREVIOUS_DIRECTORY / "build/release/bin/ipsecgw"
 
 
 class PreviousReleaseSite(OfficeSite):

@@ -28,7 +28,6 @@ class RoutedNetwork:
                  branch_hosts: Sequence[str] = BRANCH_HOSTS, **network_options: object) -> None:
         self.site = OfficeSite(directory, resources, data_path)
         self.cluster = self.site.cluster
-        self._link_count = 0
         self.hypervisors = [self._add_hypervisor(index) for index in range(len(VTEP_ADDRESSES))]
         self.cluster.run_json("network update acme/prod", selector="10.2.0.0/16", **network_options)
         self.site.office.run_commands(f"ip address add {HEADQUARTERS_HOST}/32 dev lo")
@@ -46,9 +45,9 @@ class RoutedNetwork:
             self.wait_for_vm(office, host, len(VM_ADDRESSES) - 1)
 
     def add_branch(self, host: str, resources: contextlib.ExitStack) -> Office:
-        namespace = self._add_namespace()
+        namespace = self.site.add_namespace()
         namespace.run_commands(f"ip address add {host}/32 dev lo")
-        name = f"branch-{self._link_count}"
+        name = f"branch-{self.site.link_count}"
         branch = Office(self.site, resources, name, namespace, peer_id=f"{name}.example",
                         remote_prefix=get_prefix(host), committed_packet_rate=COMMITTED_PACKET_RATE)
         branch.start_device(branch.get_device_config())
@@ -66,19 +65,8 @@ class RoutedNetwork:
         wait_until(lambda: all(self.probe_vm(office, host, vm_index, vtep_index)),
                    f"{host} of {office.tunnel} and VM {vm_index} reach each other")
 
-    def _add_namespace(self) -> NetworkNamespace:
-        """Return a namespace with the address 198.18.N.2 on link N of the gateway."""
-        namespace = self.site.resources.enter_context(contextlib.closing(NetworkNamespace()))
-        interface, subnet = f"link{self._link_count}", f"198.18.{self._link_count}"
-        self._link_count += 1
-        self.site.gateway.add_link(interface, f"{subnet}.1", namespace, f"{subnet}.2")
-        for end in (namespace, self.site.gateway):
-            end.disable_offloads(interface)
-        namespace.run_commands(f"ip route add default via {subnet}.1")
-        return namespace
-
     def _add_hypervisor(self, index: int) -> NetworkNamespace:
-        namespace = self._add_namespace()
+        namespace = self.site.add_namespace()
         namespace.run_commands(
             f"ip link add vxlan0 address {ROUTER_MAC} type vxlan id 100 "
             f"local {VTEP_ADDRESSES[index]} remote {VXLAN_ADDRESS} dstport 4789",

@@ -3,12 +3,14 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import subprocess
 import threading
 import zlib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import yaml
 
@@ -25,6 +27,22 @@ def kill_processes(cluster: Cluster, *names: str) -> None:
     for name in names:
         os.kill(processes[name]["pid"], signal.SIGKILL)
     wait_until(lambda: cluster.list_processes().keys().isdisjoint(names), f"{names} have exited")
+
+
+def copy_disks(store_pids: list[int], data_directory: Path, output_directory: Path) -> None:
+    for pid in store_pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        wait_until(lambda: all(map(_is_stopped, store_pids)), "the store's members have stopped")
+        shutil.copytree(data_directory, output_directory)
+    finally:
+        for pid in store_pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def _is_stopped(pid: int) -> bool:
+    return all(path.read_text().rpartition(")")[2].split()[0] == "T"
+               for path in Path(f"/proc/{pid}/task").glob("*/stat"))
 
 
 def get_members(cluster: Cluster) -> dict[str, Resource]:
@@ -111,7 +129,8 @@ def reconnect_in_new_generation(cluster: Cluster, site: LoopbackSite) -> None:
 
 
 @contextlib.contextmanager
-def run_attached_scenario(cluster: Cluster, scenario: str) -> Iterator[Resource]:
+def run_attached_scenario(cluster: Cluster, scenario: str,
+                          interrupts_on_exit: bool = False) -> Iterator[Resource]:
     """Enter when the tunnels are up. On exit, wait for the end and fill the yielded report."""
     path = cluster.state_directory.with_name("scenario.yaml")
     log_path, report_path = path.with_suffix(".log"), path.with_suffix(".json")
@@ -122,6 +141,8 @@ def run_attached_scenario(cluster: Cluster, scenario: str) -> Iterator[Resource]
     with run_in_background(command, log_path) as process:
         wait_until(lambda: "tunnels are up" in log_path.read_text(), "the tunnels are up", 120)
         yield report
+        if interrupts_on_exit:
+            process.send_signal(signal.SIGINT)
         process.wait(180)
     report.update(json.loads(report_path.read_text()))
 

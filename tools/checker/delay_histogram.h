@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -17,6 +18,11 @@ class DelayHistogram {
 
   // delay is not negative.
   void add_sample(Microseconds delay);
+  // Limits delay to the range of add_sample().
+  void add_long_sample(Duration delay) {
+    add_sample(
+        std::chrono::ceil<Microseconds>(std::clamp<Duration>(delay, 0s, Microseconds::max())));
+  }
   void merge(const DelayHistogram& other);
 
   // quantile is in (0, 1]. Returns nullopt if there is no sample.

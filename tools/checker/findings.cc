@@ -50,6 +50,7 @@ void Findings::merge(const Findings& other) {
   unreachable_tunnels.merge(other.unreachable_tunnels);
   timeline.merge(other.timeline);
   fault_losses.merge(other.fault_losses);
+  collateral_losses.merge(other.collateral_losses);
   move_losses.merge(other.move_losses);
   other_losses.merge(other.other_losses);
   slow_move_bins.merge(other.slow_move_bins);

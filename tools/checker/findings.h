@@ -91,6 +91,7 @@ struct Findings {
   // Updated as packets are finalized, loss_timeout after they were sent.
   Timeline timeline;
   IncidentLog fault_losses;
+  IncidentLog collateral_losses;  // Those of fault_losses whose tunnel was on no stopped node.
   IncidentLog move_losses;
   IncidentLog other_losses;
   IncidentLog slow_move_bins;  // Their throughput violates P4.

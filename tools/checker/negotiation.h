@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "shared/common/time.h"
+#include "checker/packet_record.h"
 
 namespace ipsecgw::checker {
 
@@ -19,6 +19,8 @@ struct ReplacedSa {
 struct Negotiation {
   bool is_scripted = false;
   std::optional<ReplacedSa> replaced_sa;  // Set if the exchange is a rekey.
+  // Set if it rekeys the first child of a laptop's sign-in: the time that the sign-in took.
+  std::optional<TimeRange> sign_in_period;
 
   // Implementations rekey at a random time before a limit, but not in the first half.
   [[nodiscard]] bool is_renegotiation() const {

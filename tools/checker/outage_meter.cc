@@ -39,19 +39,34 @@ void OutageMeter::add_fault(TimePoint fault_time, bool is_exempt) {
   outages_.push_back({fault_time, fault_time, fault_time, is_exempt});
 }
 
+void OutageMeter::set_independent(TimePoint fault_time) {
+  for (Outage& outage : outages_) outage.is_independent |= outage.begin == fault_time;
+}
+
+void OutageMeter::clear_independence() {
+  for (Outage& outage : outages_) outage.is_independent = false;
+}
+
 bool OutageMeter::add_packet(const PacketRecord& packet, bool is_exempt) {
   finalize_until(packet.send_time);
   bool is_affected = false;
+  bool is_collateral = !packet.is_delivered;
   for (auto outage = outages_.rbegin(); outage != outages_.rend(); ++outage) {
     // A packet that a later fault explains extends an earlier outage only if that has not ended.
     const bool is_ongoing = outage->end > outage->begin && outage->is_adjacent(packet);
     if (outage->is_exempt == is_exempt && (!is_affected || is_ongoing)) {
-      is_affected |= outage->add_packet(packet, findings_.get_baseline_delay());
+      if (outage->add_packet(packet, findings_.get_baseline_delay())) {
+        is_affected = true;
+        is_collateral &= outage->is_independent;
+      }
       // A process runs on for a moment after the time of its fault is taken.
       outage->has_resumed[packet.direction] |= findings_.is_overload_expected &&
                                                packet.is_delivered &&
                                                packet.send_time >= outage->begin + probe_interval;
     }
+  }
+  if (is_affected && is_collateral) {
+    findings_.collateral_losses.add_incident({packet.send_time, tunnel_, packet.direction});
   }
   // Under overload, whether a loss is within the commitment depends on every earlier delivery.
   return is_affected && !(findings_.is_overload_expected && packet.is_delivered);

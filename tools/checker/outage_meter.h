@@ -29,6 +29,10 @@ class OutageMeter {
   // The outage of an exempt fault is measured, but does not count toward Findings::max_outage.
   void add_fault(TimePoint fault_time, bool is_exempt);
 
+  // The packets that an independent fault loses also count toward Findings::collateral_losses.
+  void set_independent(TimePoint fault_time);
+  void clear_independence();
+
   // Takes packets in the order of sending. Returns whether a fault lost or delayed this one.
   // A packet of an exempt period counts only for exempt faults, and any other only for the rest.
   bool add_packet(const PacketRecord& packet, bool is_exempt);
@@ -42,6 +46,7 @@ class OutageMeter {
     TimePoint end;
     TimePoint interruption_end;  // As end, but of the lost and the long delayed packets only.
     bool is_exempt = false;
+    bool is_independent = false;
     PerDirection<bool> has_backlog;  // The outage affected the latest packet.
     PerDirection<bool> has_resumed;  // Tracked only if overload is expected.
 

@@ -20,6 +20,12 @@ TunnelChecker::TunnelChecker(const TunnelIdentity& identity, const Commitment& c
       move_meter_(identity.id, findings),
       commitment_meter_(commitment) {}
 
+void TunnelChecker::set_peer_host(const IpAddress& address) {
+  if (first_index_of_peer_host_ < get_offered_count()) previous_peer_host_ = identity_.peer_host;
+  first_index_of_peer_host_ = get_offered_count();
+  identity_.peer_host = address;
+}
+
 std::uint64_t TunnelChecker::offer_packet(Direction direction, TimePoint send_time,
                                           Duration wan_delay, MutableByteSpan packet) {
   finalize_until(send_time - loss_timeout);
@@ -36,9 +42,10 @@ std::uint64_t TunnelChecker::offer_packet(Direction direction, TimePoint send_ti
 std::optional<std::uint64_t> TunnelChecker::verify_packet(Direction direction, ByteSpan packet,
                                                           TimePoint arrival_time) {
   const std::optional<PacketLabel> label = read_packet_label(packet);
-  if (label && label->direction == direction && label->index < get_offered_count() &&
-      is_packet_intact(identity_, *label, packet)) {
-    return label->index;
+  if (label && label->direction == direction && label->index < get_offered_count()) {
+    TunnelIdentity identity = identity_;
+    if (label->index < first_index_of_peer_host_) identity.peer_host = previous_peer_host_;
+    if (is_packet_intact(identity, *label, packet)) return label->index;
   }
   findings_.misdeliveries.add_incident(
       {arrival_time, identity_.id, direction, label ? label->index : 0});
@@ -91,6 +98,9 @@ void TunnelChecker::record_esp_packet(KeyId key, std::uint64_t sequence_number, 
 void TunnelChecker::record_negotiation(const Negotiation& negotiation, TimePoint time) {
   if (negotiation.is_renegotiation() && allows_renegotiation_ && is_in_exempt_period(time)) {
     ++findings_.exempt_renegotiation_count;
+  } else if (negotiation.is_renegotiation() && negotiation.sign_in_period) {
+    judge_sign_in_rekey();
+    unjudged_sign_in_rekey_ = {time, *negotiation.sign_in_period};
   } else if (negotiation.is_renegotiation()) {
     findings_.renegotiations.add_incident({time, identity_.id});
   } else if (negotiation.replaced_sa) {
@@ -98,7 +108,24 @@ void TunnelChecker::record_negotiation(const Negotiation& negotiation, TimePoint
   }
 }
 
+// Until a fault is detected, a new session can still be placed on the failed node.
+void TunnelChecker::judge_sign_in_rekey() {
+  if (!unjudged_sign_in_rekey_) return;
+  const auto [rekey_time, period] = *std::exchange(unjudged_sign_in_rekey_, std::nullopt);
+  const TimeRange exposure{period.begin - outage_limit, period.end};
+  const auto has_fault = [this](const TimeRange& range) {
+    return std::ranges::any_of(fault_times_, std::bind_front(&TimeRange::contains, range));
+  };
+  // By then the session is up, so a further fault must not cause a rekey.
+  if (has_fault(exposure) && !has_fault({period.end + outage_limit, rekey_time})) {
+    ++findings_.exempt_renegotiation_count;
+  } else {
+    findings_.renegotiations.add_incident({rekey_time, identity_.id});
+  }
+}
+
 void TunnelChecker::record_fault(TimePoint time) {
+  fault_times_.push_back(time);
   discard_overlapped_baseline(findings_, time);
   finalize_until(time - loss_timeout);
   outage_meter_.add_fault(time, is_in_exempt_period(time));
@@ -151,6 +178,7 @@ std::uint64_t TunnelChecker::count_delivered_packets(const TimeRange& range) con
 
 void TunnelChecker::finalize_history() {
   finalize_until(TimePoint::max());
+  judge_sign_in_rekey();
   if (const std::optional<double> ratio = commitment_meter_.get_min_delivery_ratio()) {
     findings_.min_committed_delivery_ratio.add_sample(*ratio, identity_.id);
   }

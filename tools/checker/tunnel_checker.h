@@ -39,6 +39,9 @@ class TunnelChecker {
     if (tenant_meter_ != nullptr) tenant_meter_->record_shift(time);
   }
 
+  // Later packets have this inner address of the peer. Those with the previous one still verify.
+  void set_peer_host(const IpAddress& address);
+
   // Fills packet with the next test packet and returns its index. send_time never decreases.
   std::uint64_t offer_packet(Direction direction, TimePoint send_time, Duration wan_delay,
                              MutableByteSpan packet);
@@ -60,12 +63,19 @@ class TunnelChecker {
   // Frees the history of a key under which the peer can no longer authenticate packets.
   void forget_key(KeyId key) { key_histories_.erase(key); }
 
+  // A sign-in creates a tunnel, so a fault during it hits nothing that was up. The gateway may then
+  // replace its first child. That is an exempt renegotiation, and its losses count toward P3.
   void record_negotiation(const Negotiation& negotiation, TimePoint time);
 
   // Each must be called within loss_timeout - move_margin of time.
   void record_fault(TimePoint time);
   void begin_move(TimePoint time);
   void end_move(TimePoint time) { move_meter_.end_move(time); }
+
+  // Declares that the fault at fault_time stopped no process that holds the tunnel, so that its
+  // losses are collateral. A handshake withdraws that, because it may give the tunnel another node.
+  void declare_independence(TimePoint fault_time) { outage_meter_.set_independent(fault_time); }
+  void record_handshake() { outage_meter_.clear_independence(); }
 
   // From shortly before the first call until the second, more than one fault or a fault of the
   // whole cluster is in effect. P3, P4 and P5 do not apply to that period, while P1, P2 and P6 do.
@@ -98,11 +108,14 @@ class TunnelChecker {
 
   [[nodiscard]] PacketRecord* find_record(std::uint64_t index);
   [[nodiscard]] bool is_in_exempt_period(TimePoint time) const;
+  void judge_sign_in_rekey();
   void finalize_until(TimePoint time);
   void finalize_packet(PacketRecord packet, std::uint64_t index);
   void measure_packet(const PacketRecord& packet);
 
   TunnelIdentity identity_;
+  IpAddress previous_peer_host_;
+  std::uint64_t first_index_of_peer_host_ = 0;
   Findings& findings_;
   std::deque<PacketRecord> records_;
   std::uint64_t first_record_index_ = 0;
@@ -114,6 +127,9 @@ class TunnelChecker {
   std::map<KeyId, KeyHistory> key_histories_;
   std::vector<TimeRange> exempt_periods_;
   bool allows_renegotiation_ = false;  // In the latest exempt period.
+  std::vector<TimePoint> fault_times_;
+  // The time of the rekey, and the period of its sign-in. The news of the fault may come later.
+  std::optional<std::pair<TimePoint, TimeRange>> unjudged_sign_in_rekey_;
   OutageMeter outage_meter_;
   MoveMeter move_meter_;
   CommitmentMeter commitment_meter_;

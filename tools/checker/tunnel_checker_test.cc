@@ -90,6 +90,61 @@ TEST_F(TunnelCheckerTest, NewHistoryOmitsEarlierLossesButDetectsDuplicates) {
   EXPECT_EQ(findings_.starved_tunnel_count, 0);
 }
 
+TEST_F(TunnelCheckerTest, CountsCollateralLossesUnlessTheFaultOrAHandshakeMayHaveHitTheTunnel) {
+  const auto count_collateral_losses = [this](bool is_independent, bool has_handshake) {
+    findings_.collateral_losses = {};
+    checker_.record_fault(time_);
+    if (is_independent) checker_.declare_independence(time_);
+    if (has_handshake) checker_.record_handshake();
+    send_traffic(30ms, 10ms, lost);
+    send_traffic(15s, 10ms);
+    return findings_.collateral_losses.count;
+  };
+  EXPECT_EQ(count_collateral_losses(/*is_independent=*/true, /*has_handshake=*/false), 3);
+  EXPECT_EQ(count_collateral_losses(/*is_independent=*/false, /*has_handshake=*/false), 0);
+  EXPECT_EQ(count_collateral_losses(/*is_independent=*/true, /*has_handshake=*/true), 0);
+  EXPECT_EQ(findings_.fault_losses.count, 9);
+}
+
+TEST_F(TunnelCheckerTest, AllowsTheRekeyOfAFirstChildOnlyIfAFaultMetItsSignIn) {
+  const auto rekey_first_child = [this](Duration fault_offset) {
+    checker_.record_negotiation({.replaced_sa = ReplacedSa{.age = 1s, .lifetime = 1h},
+                                 .sign_in_period = TimeRange{time_, time_ + 1s}},
+                                time_ + 2s);
+    checker_.record_fault(time_ + fault_offset);
+    time_ += 1min;
+    return find_violations();
+  };
+  EXPECT_EQ(rekey_first_child(500ms), "");
+  EXPECT_EQ(rekey_first_child(-2s), "");
+  EXPECT_EQ(rekey_first_child(1500ms), "P3");
+  EXPECT_EQ(rekey_first_child(-4s), "P3");
+  EXPECT_EQ(findings_.renegotiations.count, 2);
+}
+
+TEST_F(TunnelCheckerTest, FaultDuringASignInDoesNotExemptTheRekeyAfterALaterFault) {
+  checker_.record_fault(time_ + 500ms);
+  checker_.record_fault(time_ + 30s);
+  checker_.record_negotiation({.replaced_sa = ReplacedSa{.age = 30s, .lifetime = 1h},
+                               .sign_in_period = TimeRange{time_, time_ + 1s}},
+                              time_ + 31s);
+  time_ += 1min;
+  EXPECT_EQ(find_violations(), "P3");
+}
+
+TEST_F(TunnelCheckerTest, VerifiesEachPacketWithThePeerAddressOfItsTime) {
+  const Bytes earlier_packet = offer_packet();
+  checker_.set_peer_host(*IpAddress::parse("100.64.0.9"));
+  deliver_packet(offer_packet());
+  deliver_packet(earlier_packet);
+  EXPECT_EQ(findings_.misdeliveries.count, 0);
+
+  Bytes packet_with_old_address = offer_packet();
+  write_test_packet(make_identity(7), Direction::inbound, 2, packet_with_old_address);
+  deliver_packet(packet_with_old_address);
+  EXPECT_EQ(findings_.misdeliveries.count, 1);
+}
+
 TEST_F(TunnelCheckerTest, EmptyHistoryExercisesNoPromise) {
   checker_.finalize_history();
   for (const PromiseResult& promise : evaluate_promises(findings_)) {

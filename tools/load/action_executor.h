@@ -53,6 +53,15 @@ class ActionExecutor {
   Expected<Targets> execute_action(const scenario::ExpectWitnesses& action);
   Expected<Targets> execute_action(const scenario::ExpectRefusal& action);
   Expected<Targets> execute_action(const scenario::ExpectConvergence& action);
+  Expected<Targets> execute_action(const scenario::CrashCluster& action);
+
+  Expected<Targets> execute_action(const scenario::ChangeConfiguration& action);
+  Expected<Targets> execute_action(const scenario::MeasureControllers& action);
+  Expected<Targets> execute_action(const scenario::MeasureLists& action);
+  Expected<Targets> execute_action(const scenario::MeasureStoreWrites& action);
+
+  Expected<Targets> execute_action(const scenario::ReplaceRoutes& action);
+  Expected<Targets> execute_action(const scenario::ExpectRoutes& action);
 
  private:
   // One in this many of a fault's tunnels gets no probe before checker::outage_limit, which shows
@@ -76,13 +85,16 @@ class ActionExecutor {
                                const std::function<Expected<std::size_t>()>& move_tunnels);
   void extend_observation(TimePoint end_time);
   Expected<void> wait_for_all_parts(std::string_view step_name);
-  Expected<void> drain_targets(const Targets& targets);
+  Expected<void> drain_targets(const Targets& targets, Duration timeout);
   Expected<void> wait_for_nodes(const Targets& targets, bool NodeStatus::*condition,
-                                std::string_view state_name);
+                                std::string_view state_name, Duration timeout);
   [[nodiscard]] bool is_responsive(const LocalProcess& process);
   // signal_number is SIGKILL or SIGSTOP.
   Expected<void> signal_targets(const Targets& targets, int signal_number);
   Expected<void> restart_targets(const Targets& targets);
+  // Records the time from start_time until each target is ready.
+  Expected<void> measure_restarts(const Targets& targets, TimePoint start_time);
+  Expected<std::vector<LocalProcess>> list_responsive_processes(std::optional<ProcessRole> role);
   // Restarts a process that was killed while it was paused, as a front end is by its siblings.
   Expected<void> resume_targets(const Targets& targets);
   // Waits until a responsive process of role leads, and returns it.
@@ -90,6 +102,7 @@ class ActionExecutor {
 
   Expected<ResolvedFault> resolve_fault(const scenario::InjectFault& action,
                                         const TargetSelector::ProcessFilter& is_eligible);
+  void limit_probed_tunnels(Targets& targets, std::optional<std::uint32_t> count);
   // Injects fault, has the checker observe it, and repairs it after its duration. Thread-safe.
   Expected<void> run_fault(const ResolvedFault& fault, bool is_overlapping);
   // fault outlives the result of each.
@@ -129,9 +142,14 @@ class ActionExecutor {
   Expected<void> wait_for_recovery();
   // Fails with ErrorCode::internal if a process has exited that no event stopped.
   Expected<void> check_membership();
+  // A sibling may kill a paused front end just after it has resumed. This restarts it, as
+  // resume_targets() would have. Fails if one has exited and no sibling has logged such a kill.
+  Expected<void> restart_killed_frontends();
   // Fails unless the API shows each acknowledged tunnel as up on a node that no event stopped.
   Expected<void> check_tunnel_placement();
   Expected<void> probe_all_tunnels();
+  // Probes each tunnel, one packet at a time, until it has delivered packets sent after proof_time.
+  Expected<void> wait_for_all_tunnels(TimePoint proof_time, TimePoint deadline);
   [[nodiscard]] TimePoint get_start_time();
 
   const RunContext& context_;

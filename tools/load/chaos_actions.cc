@@ -6,6 +6,7 @@
 #include "load/action_executor.h"
 #include "load/process_metrics.h"
 #include "load/progress.h"
+#include "shared/common/file.h"
 #include "shared/common/units.h"
 
 namespace ipsecgw::load {
@@ -23,6 +24,14 @@ constexpr Duration move_lead_time = 30ms;
 Expected<void> wait_for_tasks(std::vector<std::future<Expected<void>>> tasks) {
   for (auto& task : tasks) RETURN_IF_ERROR(task.get());
   return {};
+}
+
+bool has_logged_kill(std::span<const LocalProcess> processes, pid_t pid) {
+  const std::string line_end = fmt::format("killed the hung front end with pid={}\n", pid);
+  return std::ranges::any_of(processes, [&](const LocalProcess& process) {
+    return process.role == ProcessRole::frontend &&
+           read_text_file(process.log_path).value_or("").find(line_end) != std::string::npos;
+  });
 }
 
 }  // namespace
@@ -135,8 +144,36 @@ Expected<void> ActionExecutor::run_exempt_period(
 }
 
 Expected<void> ActionExecutor::wait_for_recovery() {
-  return wait_for_success(
-      [this] { return check_membership().and_then([this] { return probe_all_tunnels(); }); });
+  RETURN_IF_ERROR(wait_for_success([this] {
+    return restart_killed_frontends()
+        .and_then([this] { return check_membership(); })
+        .and_then([this] { return probe_all_tunnels(); });
+  }));
+  changes_.access_value([](ProcessChanges& changes) { changes.resumed_frontends.clear(); });
+  return {};
+}
+
+Expected<void> ActionExecutor::restart_killed_frontends() {
+  const ProcessChanges changes = changes_.copy_value();
+  if (changes.resumed_frontends.empty()) return {};
+  ASSIGN_OR_RETURN(const std::vector<LocalProcess> processes, context_.cluster.list_processes());
+  for (const LocalProcess& process : processes) {
+    const auto resumed = changes.resumed_frontends.find(process.name);
+    if (process.pid || resumed == changes.resumed_frontends.end() ||
+        changes.is_stopped(process.name)) {
+      continue;
+    }
+    if (!has_logged_kill(processes, resumed->second)) {
+      return make_error(ErrorCode::unavailable, "{} has exited, and no sibling has killed pid={}",
+                        process.name, resumed->second);
+    }
+    print_timed_progress(Clock::now() - get_start_time(),
+                         fmt::format("restarting {}, which a sibling has killed", process.name));
+    RETURN_IF_ERROR(restart_targets({{process}}));
+    changes_.access_value(
+        [&](ProcessChanges& current) { current.resumed_frontends.erase(process.name); });
+  }
+  return {};
 }
 
 Expected<void> ActionExecutor::wait_for_success(const std::function<Expected<void>()>& check) {

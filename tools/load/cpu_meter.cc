@@ -4,12 +4,17 @@
 
 #include <ctime>
 #include <fstream>
+#include <sstream>
 
 #include "shared/common/field_reader.h"
 #include "shared/common/file.h"
 
 namespace ipsecgw::load {
 namespace {
+
+Duration convert_ticks(std::int64_t tick_count) {
+  return tick_count * (Duration(1s) / sysconf(_SC_CLK_TCK));
+}
 
 Duration read_softirq_time() {
   constexpr int softirq_column = 7;  // proc(5).
@@ -18,10 +23,32 @@ Duration read_softirq_time() {
   file >> label;
   std::int64_t tick_count = 0;
   for (int column = 1; column <= softirq_column; ++column) file >> tick_count;
-  return tick_count * (Duration(1s) / sysconf(_SC_CLK_TCK));
+  return convert_ticks(tick_count);
 }
 
 }  // namespace
+
+ThreadTimes read_thread_times(pid_t pid) {
+  constexpr int user_time_column =
+      14;  // proc(5). The name is the second, and system time the next.
+  ThreadTimes times;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", pid), error), end;
+       entry != end; entry.increment(error)) {
+    const std::string text = read_text_file(entry->path() / "stat").value_or("");
+    const std::size_t name_end = text.rfind(')');
+    if (name_end == std::string::npos) continue;
+    std::istringstream columns(text.substr(name_end + 1));
+    std::string skipped_column;
+    for (int column = 3; column < user_time_column; ++column) columns >> skipped_column;
+    std::int64_t user_ticks = 0;
+    std::int64_t system_ticks = 0;
+    columns >> user_ticks >> system_ticks;
+    times[entry->path().filename()] = {text.substr(0, name_end).substr(text.find('(') + 1),
+                                       convert_ticks(user_ticks + system_ticks)};
+  }
+  return times;
+}
 
 CpuMeter::CpuMeter(std::span<const LocalProcess> processes) {
   if (std::ranges::any_of(processes,

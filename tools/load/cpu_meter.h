@@ -5,6 +5,15 @@
 
 namespace ipsecgw::load {
 
+struct ThreadTime {
+  std::string name;
+  Duration cpu_time{};
+};
+using ThreadTimes = std::map<std::string, ThreadTime>;  // By thread ID.
+
+// The result is empty if the process has exited.
+[[nodiscard]] ThreadTimes read_thread_times(pid_t pid);
+
 // Accumulates the CPU time of the gateway's processes by role, across their exits and restarts.
 //
 // A process's CPU clock covers user and system time and the softirqs that its own sends raise,

@@ -11,6 +11,7 @@ namespace {
 
 // A repeating event prints at most one line in this time.
 constexpr Duration min_print_interval = 1s;
+constexpr Duration background_print_interval = 1min;  // For one that has `until`.
 
 std::string describe_targets(const Targets& targets) {
   const TunnelIds& ids = targets.tunnel_ids;
@@ -31,7 +32,8 @@ EventRunner::EventRunner(const RunContext& context, TunnelLifecycle& lifecycle,
       lifecycle_(lifecycle),
       changes_(changes),
       start_time_(start_time),
-      end_time_(start_time + context.scenario.duration) {
+      end_time_(start_time + context.scenario.duration),
+      finished_flags_(context.scenario.events.size()) {
   const auto run_and_record = [this](std::size_t index, const Completion& previous_completion,
                                      std::uint64_t event_seed) {
     const scenario::Event& event = context_.scenario.events[index];
@@ -42,6 +44,7 @@ EventRunner::EventRunner(const RunContext& context, TunnelLifecycle& lifecycle,
       print_timed_progress(Clock::now() - start_time_, error);
       context_.record.access_value([&](RunRecord& record) { record.errors.push_back(error); });
     }
+    finished_flags_[index] = true;
     return result;
   };
   peer::RandomEngine engine(seed);
@@ -68,12 +71,17 @@ Expected<Targets> EventRunner::run_event(std::size_t index, const Completion& pr
   const scenario::Event& event = context_.scenario.events[index];
   Expected<Targets> targets = previous_completion.valid() ? previous_completion.get() : Targets();
   if (!targets) return make_error(ErrorCode::failed_precondition, "its triggering event failed");
+  if (event.is_skipped) return targets;
   ASSIGN_OR_RETURN(TimePoint time, wait_for_trigger(event.trigger));
 
   ActionExecutor executor(context_, lifecycle_, changes_, {context_, changes_, seed, *targets},
                           index);
   TimePoint next_print_time = time;
   std::uint32_t repeat_count = 0;
+  const auto is_repeated = [&] {
+    if (event.ending_event_index) return !finished_flags_[*event.ending_event_index];
+    return event.repeat_count ? ++repeat_count < *event.repeat_count : time < end_time_;
+  };
   do {
     RETURN_IF_ERROR(sleep_until(context_.stop_token, time));
     targets = std::visit([&](const auto& action) { return executor.execute_action(action); },
@@ -83,10 +91,11 @@ Expected<Targets> EventRunner::run_event(std::size_t index, const Completion& pr
       const EventRecord entry{event.name, describe_targets(*targets), {time, Clock::now()}};
       print_timed_progress(entry.period.end - start_time_, entry.name + ": " + entry.targets);
       context_.record.access_value([&](RunRecord& record) { record.events.push_back(entry); });
-      next_print_time = time + min_print_interval;
+      next_print_time =
+          time + (event.ending_event_index ? background_print_interval : min_print_interval);
     }
     time = std::max(time + event.repeat_interval, Clock::now());
-  } while (event.repeat_count ? ++repeat_count < *event.repeat_count : time < end_time_);
+  } while (is_repeated());
   return targets;
 }
 

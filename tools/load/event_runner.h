@@ -31,6 +31,7 @@ class EventRunner {
   Synchronized<ProcessChanges>& changes_;
   const TimePoint start_time_;
   const TimePoint end_time_;
+  std::vector<std::atomic<bool>> finished_flags_;  // By event index.
   std::vector<Completion> completions_;
 };
 

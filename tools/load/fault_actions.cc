@@ -24,11 +24,7 @@ Expected<ActionExecutor::ResolvedFault> ActionExecutor::resolve_fault(
     const scenario::InjectFault& action, const TargetSelector::ProcessFilter& is_eligible) {
   ResolvedFault fault{.action = action};
   ASSIGN_OR_RETURN(fault.targets, selector_.select_processes(action.processes, is_eligible));
-  if (action.probed_tunnel_count) {  // Sampling keeps the order.
-    const TunnelIds ids = std::exchange(fault.targets.tunnel_ids, {});
-    std::sample(ids.begin(), ids.end(), std::back_inserter(fault.targets.tunnel_ids),
-                *action.probed_tunnel_count, peer::RandomEngine(selector_.sample_seed()));
-  }
+  limit_probed_tunnels(fault.targets, action.probed_tunnel_count);
   fault.leader_count = std::ranges::count_if(fault.targets.processes, is_leader);
   if (const auto* links = std::get_if<scenario::FailLinks>(&action.effect)) {
     const auto is_other = [&](const LocalProcess& process) {
@@ -38,6 +34,14 @@ Expected<ActionExecutor::ResolvedFault> ActionExecutor::resolve_fault(
     if (fault.peers.empty()) fault.peers = fault.targets.processes;
   }
   return fault;
+}
+
+// Sampling keeps the order.
+void ActionExecutor::limit_probed_tunnels(Targets& targets, std::optional<std::uint32_t> count) {
+  if (!count) return;
+  const TunnelIds ids = std::exchange(targets.tunnel_ids, {});
+  std::sample(ids.begin(), ids.end(), std::back_inserter(targets.tunnel_ids), *count,
+              peer::RandomEngine(selector_.sample_seed()));
 }
 
 Expected<void> ActionExecutor::run_fault(const ResolvedFault& fault, bool is_overlapping) {
@@ -134,6 +138,12 @@ void ActionExecutor::record_stopped_processes(const ResolvedFault& fault, TimePo
   context_.generator.apply_command(ids, [&](SimulatedTunnel& tunnel, TimePoint /*time*/) {
     packet_count += tunnel.get_checker().count_delivered_packets({fault_time - 1s, fault_time});
   });
+  context_.generator.apply_command(
+      fault.targets.independent_tunnel_ids, [&](SimulatedTunnel& tunnel, TimePoint /*time*/) {
+        if (tunnel.get_handshake_end_time() < fault.targets.selection_time) {
+          tunnel.get_checker().declare_independence(fault_time);
+        }
+      });
   context_.placements.forget_nodes(fault.targets.get_process_names());
   if (context_.scenario.compares_usage) excuse_recent_usage(fault.targets, fault_time);
   context_.record.access_value([&](RunRecord& record) {

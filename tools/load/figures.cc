@@ -24,6 +24,10 @@ Value compute_quotient(std::uint64_t numerator, double denominator) {
   return denominator > 0 ? Value(static_cast<double>(numerator) / denominator) : std::nullopt;
 }
 
+Value compute_handshake_rate(const HandshakeTotals& totals) {
+  return compute_quotient(totals.count, to_seconds(totals.time));
+}
+
 Value get_delay_us(const checker::Findings& findings, double quantile) {
   const auto delay = findings.measured_delays.get_quantile(quantile);
   return delay ? Value(delay->count()) : std::nullopt;
@@ -101,7 +105,7 @@ std::vector<Figure> compute_promise_figures(const RunRecord& record) {
       {"max_node_count", to_value(record.max_node_count)},
       {"final_node_count", to_value(record.final_node_count)},
       {"min_node_count", to_value(record.min_node_count)},
-      {"setups_per_second", compute_quotient(record.setup_count, to_seconds(record.setup_time))},
+      {"setups_per_second", compute_handshake_rate(record.setups)},
 
       {"sequence_reuse_count", to_value(findings.sequence_reuses.count)},
       {"duplicate_delivery_count", to_value(findings.duplicate_deliveries.count)},
@@ -123,6 +127,7 @@ std::vector<Figure> compute_promise_figures(const RunRecord& record) {
       {"exempt_lost_packet_count", to_value(findings.exempt_loss_count)},
       {"non_fault_lost_packet_count",
        to_value(findings.move_losses.count + findings.other_losses.count)},
+      {"collateral_lost_packet_count", to_value(findings.collateral_losses.count)},
       {"unreachable_tunnel_count", to_value(findings.unreachable_tunnels.count)},
 
       {"move_count", to_value(record.move_count)},
@@ -221,6 +226,61 @@ std::vector<Figure> compute_outage_figures(const RunRecord& record) {
   };
 }
 
+std::vector<Figure> compute_control_plane_figures(const RunRecord& record) {
+  const auto get_restart_ms = [&](ProcessRole role) {
+    const auto entry = record.max_restart_times.find(role);
+    return entry == record.max_restart_times.end() ? Value() : to_milliseconds(entry->second);
+  };
+  return {
+      {"sign_in_count", to_value(record.sign_ins.count)},
+      {"sign_ins_per_second", compute_handshake_rate(record.sign_ins)},
+      {"p99_sign_in_ms", to_millisecond_value(record.sign_in_delays.get_quantile(0.99))},
+      {"reconnection_count", to_value(record.reconnections.count)},
+      {"reconnections_per_second", compute_handshake_rate(record.reconnections)},
+      {"change_count", to_value(record.changes.count)},
+      {"max_change_ms", to_millisecond_value(record.changes.max_time)},
+      {"list_page_count", to_value(record.list_pages.count)},
+      {"max_list_page_ms", to_millisecond_value(record.list_pages.max_time)},
+      {"max_controller_restart_ms", get_restart_ms(ProcessRole::controller)},
+      {"max_frontend_restart_ms", get_restart_ms(ProcessRole::frontend)},
+      {"max_crash_recovery_ms", to_millisecond_value(record.max_crash_recovery_time)},
+      {"written_record_count", to_value(record.written_record_count)},
+  };
+}
+
+std::vector<Figure> compute_bgp_figures(const RunRecord& record) {
+  const peer::GeneratorStatistics& statistics = record.generator.statistics;
+  return {
+      {"bgp_session_count", to_value(record.bgp_session_count)},
+      {"bgp_prefix_count", to_value(record.bgp_prefix_count)},
+      {"bgp_reset_count", to_value(statistics.bgp_reset_count)},
+      {"route_change_count", to_value(statistics.route_change_count)},
+      {"p99_route_change_ms",
+       to_millisecond_value(statistics.route_change_delays.get_quantile(0.99))},
+  };
+}
+
+// The ratios compare the first measurement with the one that had the fewest controllers.
+std::vector<Figure> compute_controller_figures(const RunRecord& record) {
+  const std::vector<ControllerUsage>& usages = record.controller_usages;
+  const ControllerUsage first = usages.empty() ? ControllerUsage() : usages.front();
+  const ControllerUsage fewest =
+      usages.empty() ? first : std::ranges::min(usages, {}, &ControllerUsage::controller_count);
+  const bool is_measured = !usages.empty();
+  const bool is_compared = fewest.controller_count < first.controller_count &&
+                           fewest.max_core_count > 0 && fewest.max_byte_count > 0;
+  return {
+      {"max_controller_thread_utilization", is_measured ? first.max_thread_utilization : Value()},
+      {"controller_cores", is_measured ? first.max_core_count : Value()},
+      {"controller_mib",
+       is_measured ? compute_quotient(first.max_byte_count, kibibyte * kibibyte) : Value()},
+      {"controller_cpu_ratio",
+       is_compared ? first.max_core_count / fewest.max_core_count : Value()},
+      {"controller_memory_ratio",
+       is_compared ? checker::compute_ratio(first.max_byte_count, fewest.max_byte_count) : Value()},
+  };
+}
+
 }  // namespace
 
 std::vector<Figure> compute_figures(const RunRecord& record) {
@@ -228,6 +288,9 @@ std::vector<Figure> compute_figures(const RunRecord& record) {
   std::ranges::copy(compute_resource_figures(record), std::back_inserter(figures));
   std::ranges::copy(compute_flood_figures(record), std::back_inserter(figures));
   std::ranges::copy(compute_outage_figures(record), std::back_inserter(figures));
+  std::ranges::copy(compute_control_plane_figures(record), std::back_inserter(figures));
+  std::ranges::copy(compute_bgp_figures(record), std::back_inserter(figures));
+  std::ranges::copy(compute_controller_figures(record), std::back_inserter(figures));
   return figures;
 }
 

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "peer/bgp_router.h"
 #include "shared/common/field_reader.h"
 #include "shared/packet/mtu_limits.h"
 
@@ -25,6 +26,15 @@ template <typename T = std::string>
 T get_field(const Json& object, std::string_view name) {
   const auto field = object.find(name);
   return field == object.end() || field->is_null() ? T() : field->get<T>();
+}
+
+// Returns the oldest session first.
+Json::array_t sort_sessions(Json sessions) {
+  Json::array_t sorted = std::move(sessions.get_ref<Json::array_t&>());
+  std::ranges::stable_sort(sorted, [](const Json& left, const Json& right) {
+    return left.at("start_time") < right.at("start_time");
+  });
+  return sorted;
 }
 
 std::optional<CapacityModel> read_capacity_model(const Json& object) {
@@ -71,22 +81,39 @@ Expected<Json> GatewayApi::list_resources(std::string_view path) {
   return send_request([&](ApiClient& client) { return client.list_resources(path); });
 }
 
-Expected<Json> GatewayApi::list_current_resources(std::string_view path) const {
+Expected<Json> GatewayApi::list_current_tunnels(std::string_view fields,
+                                                std::string_view query) const {
   ApiClientConfig config = config_;
   config.check_stale_response = []() -> Expected<void> {
     return make_error(ErrorCode::unavailable, "the controllers have only stale data");
   };
   ASSIGN_OR_RETURN(const auto client, ApiClient::create(config));
-  return client->list_resources(path);
+  Expected<Json> tunnels =
+      client->list_resources(fmt::format("/v1/tunnels?fields=tenant,name,{}{}", fields, query));
+  // Benchmarks also drive releases that lack these parameters.
+  if (!tunnels && tunnels.error().code == ErrorCode::invalid_argument)
+    tunnels = client->list_resources("/v1/tunnels");
+  const auto has_laptops = [this](const auto& network) { return is_laptop(network.tunnel_ids[0]); };
+  if (!tunnels || std::ranges::none_of(plan_.networks, has_laptops)) return tunnels;
+  ASSIGN_OR_RETURN(Json sessions,
+                   client->list_resources(fmt::format(
+                       "/v1/sessions?fields=tenant,user,start_time,{}{}", fields, query)));
+  for (Json& session : sort_sessions(std::move(sessions))) tunnels->push_back(std::move(session));
+  return tunnels;
 }
 
 Expected<void> GatewayApi::visit_tunnels(
     const Json& items, std::string_view name_field,
     const std::function<void(peer::TunnelId, const Json&)>& visit) const {
   for (const Json& item : items) {
-    if (!get_field(item, "tenant").starts_with(tenant_prefix_)) continue;
-    const std::string id_text = get_field(item, name_field).erase(0, tunnel_name_prefix.size());
-    ASSIGN_OR_RETURN(const std::uint64_t id, parse_integer(id_text, 0, plan_.tunnels.size() - 1));
+    std::string name = get_field(item, "user");
+    if (name.empty()) name = get_field(item, name_field);
+    if (!get_field(item, "tenant").starts_with(tenant_prefix_) ||
+        !name.starts_with(tunnel_name_prefix)) {
+      continue;
+    }
+    ASSIGN_OR_RETURN(const std::uint64_t id, parse_integer(name.substr(tunnel_name_prefix.size()),
+                                                           0, plan_.tunnels.size() - 1));
     visit(static_cast<peer::TunnelId>(id), item);
   }
   return {};
@@ -111,12 +138,18 @@ std::string GatewayApi::get_tenant_path(std::size_t tenant_index) const {
   return get_tenant_path(std::to_string(tenant_index));
 }
 
-std::string GatewayApi::get_tunnels_path(peer::TunnelId id) const {
-  return get_tenant_path(plan_.networks[plan_.tunnels[id].network_index].tenant_index) + "/tunnels";
+std::string GatewayApi::get_list_path(peer::TunnelId id, std::string_view kind) const {
+  return fmt::format(
+      "{}/{}", get_tenant_path(plan_.networks[plan_.tunnels[id].network_index].tenant_index), kind);
 }
 
-std::string GatewayApi::get_tunnel_path(peer::TunnelId id) const {
-  return get_tunnels_path(id) + '/' + get_tunnel_name(id);
+Expected<std::string> GatewayApi::find_tunnel_path(peer::TunnelId id) {
+  if (!is_laptop(id)) return get_list_path(id, "tunnels/") + get_tunnel_name(id);
+  ASSIGN_OR_RETURN(Json sessions,
+                   list_resources(get_list_path(id, "sessions?user=") + get_tunnel_name(id)));
+  if (sessions.empty()) return make_error(ErrorCode::not_found, "tunnel-{} has no session", id);
+  return get_list_path(id, "sessions/") +
+         get_field(sort_sessions(std::move(sessions)).back(), "name");
 }
 
 Expected<peer::GatewayEndpoints> GatewayApi::get_gateway_endpoints() {
@@ -197,31 +230,37 @@ Expected<void> GatewayApi::create_tenant(std::size_t tenant_index) {
   return {};
 }
 
-Expected<MacAddress> GatewayApi::create_network(std::size_t network_index, const Endpoint& vtep) {
+Expected<MacAddress> GatewayApi::create_network(std::size_t network_index,
+                                                std::span<const Endpoint> vteps) {
   const scenario::PlannedNetwork& planned = plan_.networks[network_index];
-  const Json route{{"prefix", planned.network.prefix.to_string()},
-                   {"vtep", vtep.to_string()},
-                   {"router_mac", planned.network.router_mac.to_string()}};
-  const Json body{{"name", get_network_name(network_index)},
-                  {"vni", planned.network.vni},
-                  {"frontend_group", frontend_group_},
-                  {"routes", Json::array({route})}};
-  ASSIGN_OR_RETURN(const Json network,
-                   post_resource(get_tenant_path(planned.tenant_index) + "/networks", body));
+  const std::string name = get_network_name(network_index);
+  Json body{{"name", name}, {"vni", planned.network.vni}, {"frontend_group", frontend_group_}};
+  for (std::size_t index = 0; index < vteps.size(); ++index) {
+    const peer::TunnelId id = plan_.hosts[planned.host_indices[index]].tunnel_ids.front();
+    const IpPrefix prefix = index == 0
+                                ? planned.network.prefix
+                                : IpPrefix{plan_.tunnels[id].config.get_tenant_host_address(), 32};
+    body["routes"].push_back({{"prefix", prefix.to_string()},
+                              {"vtep", vteps[index].to_string()},
+                              {"router_mac", planned.network.router_mac.to_string()}});
+  }
+  const peer::TunnelId first_id = planned.tunnel_ids.front();
+  ASSIGN_OR_RETURN(const Json network, post_resource(get_list_path(first_id, "networks"), body));
+  if (is_laptop(first_id)) {
+    const peer::TunnelConfig& config = plan_.tunnels[first_id].config;
+    body = make_policy_fields(config);
+    body.update({{"name", name}, {"address_pools", Json::array({config.peer_prefix.to_string()})}});
+    ASSIGN_OR_RETURN(const Json endpoint,
+                     post_resource(get_list_path(first_id, "endpoints"), body));
+    endpoint_gateway_ids_.access_value(
+        [&](auto& ids) { ids[network_index] = get_field(endpoint, "gateway_id"); });
+  }
   return MacAddress::parse(get_field(network, "gateway_mac"));
 }
 
-Expected<peer::Credentials> GatewayApi::create_tunnel(peer::TunnelId id) {
-  const peer::TunnelConfig& config = plan_.tunnels[id].config;
+Json GatewayApi::make_policy_fields(const peer::TunnelConfig& config) const {
   const peer::SaLifetimes lifetimes = config.profile.get_gateway_lifetimes();
-  SecureRandom random;
-  const std::string psk = Id128<struct PskTag>::generate(random).to_string();
-  Json body{{"name", get_tunnel_name(id)},
-            {"network", get_network_name(plan_.tunnels[id].network_index)},
-            {"peer_id", config.peer_id},
-            {"psk", psk},
-            {"remote_prefixes", Json::array({config.peer_prefix.to_string()})},
-            {"committed_rate", config.commitment.bits_per_second},
+  Json body{{"committed_rate", config.commitment.bits_per_second},
             {"committed_packet_rate", config.commitment.packets_per_second},
             {"child_lifetime", std::chrono::ceil<std::chrono::seconds>(lifetimes.child).count()},
             {"ike_lifetime", std::chrono::ceil<std::chrono::seconds>(lifetimes.ike).count()}};
@@ -231,8 +270,97 @@ Expected<peer::Credentials> GatewayApi::create_tunnel(peer::TunnelId id) {
     body["esp_ciphers"] = Json::array({ike::to_string(config.profile.esp_cipher)});
     body["esp_hashes"] = Json::array({ike::to_string(config.profile.esp_hash)});
   }
-  ASSIGN_OR_RETURN(const Json tunnel, post_resource(get_tunnels_path(id), body));
-  return peer::Credentials{get_field(tunnel, "gateway_id"), psk};
+  return body;
+}
+
+Expected<peer::Credentials> GatewayApi::create_tunnel(peer::TunnelId id) {
+  const std::size_t network_index = plan_.tunnels[id].network_index;
+  const peer::TunnelConfig& config = plan_.tunnels[id].config;
+  SecureRandom random;
+  const std::string secret = Id128<struct PskTag>::generate(random).to_string();
+  if (is_laptop(id)) {
+    RETURN_IF_ERROR(post_resource(get_list_path(id, "users"),
+                                  {{"name", get_tunnel_name(id)},
+                                   {"networks", Json::array({get_network_name(network_index)})},
+                                   {"password", secret}}));
+    return peer::Credentials{
+        endpoint_gateway_ids_.access_value([&](auto& ids) { return ids.at(network_index); }),
+        secret};
+  }
+  Json body = make_policy_fields(config);
+  body.update({{"name", get_tunnel_name(id)},
+               {"network", get_network_name(network_index)},
+               {"peer_id", config.peer_id},
+               {"psk", secret}});
+  if (config.kind == peer::DeviceKind::bgp_router) {
+    body.update(
+        {{"inside_addresses", Json::array({fmt::format("{}/30", peer::gateway_inside_address)})},
+         {"bgp_peer_as", peer::device_as_number},
+         {"bgp_max_prefixes", config.bgp_prefix_count}});
+  } else {
+    body["remote_prefixes"] = Json::array({config.peer_prefix.to_string()});
+  }
+  ASSIGN_OR_RETURN(const Json tunnel, post_resource(get_list_path(id, "tunnels"), body));
+  return peer::Credentials{get_field(tunnel, "gateway_id"), secret};
+}
+
+Expected<std::string> GatewayApi::create_unconnected_tunnel() {
+  const std::size_t number = unconnected_tunnel_count_++;
+  const std::string name = fmt::format("unconnected-{}", number);
+  const IpPrefix prefix{peer::add_to_ipv4_address(IpAddress::parse("198.18.0.0").value(), number),
+                        32};
+  RETURN_IF_ERROR(post_resource(get_list_path(0, "tunnels"),
+                                {{"name", name},
+                                 {"network", get_network_name(0)},
+                                 {"peer_id", name + ".load.example"},
+                                 {"remote_prefixes", Json::array({prefix.to_string()})},
+                                 {"committed_rate", "100 kbit/s"}}));
+  return name;
+}
+
+Expected<void> GatewayApi::delete_unconnected_tunnel(std::string_view name) {
+  return delete_resource(get_list_path(0, "tunnels/") + std::string(name));
+}
+
+std::vector<std::string> GatewayApi::make_filtered_list_paths(std::string_view node_name) const {
+  std::vector<std::string> paths;
+  for (const bool lists_laptops : {false, true}) {
+    const scenario::PlannedNetwork& network =
+        *std::ranges::max_element(plan_.networks, {}, [&](const scenario::PlannedNetwork& other) {
+          return is_laptop(other.tunnel_ids.front()) == lists_laptops ? other.tunnel_ids.size() : 0;
+        });
+    const peer::TunnelId id = network.tunnel_ids.back();
+    if (is_laptop(id) != lists_laptops) continue;
+    const std::string kind = lists_laptops ? "sessions" : "tunnels";
+    for (const std::string& filter :
+         {std::string("state=up"), std::string("state=down,recovering"),
+          std::string("state=up&count=true&limit=1"), fmt::format("node={}", node_name),
+          "network=" + get_network_name(plan_.tunnels[id].network_index),
+          (lists_laptops ? "user=" : "peer_id=") + plan_.tunnels[id].config.peer_id,
+          "search=" + get_tunnel_name(id)}) {
+      paths.push_back(fmt::format("/v1/{}?{}", kind, filter));
+      paths.push_back(fmt::format("{}?{}", get_list_path(id, kind), filter));
+    }
+    if (lists_laptops) paths.push_back(get_list_path(id, "users?search=") + get_tunnel_name(id));
+  }
+  return paths;
+}
+
+Expected<std::vector<Duration>> GatewayApi::time_list_pages(std::string_view path) {
+  return send_request([&](ApiClient& client) -> Expected<std::vector<Duration>> {
+    RETURN_IF_ERROR(client.get_resource("/v1/identity"));  // The first page has no TLS handshake.
+    const bool has_limit = path.find("limit=") != std::string_view::npos;
+    const std::string first_page = std::string(path) + (has_limit ? "" : "&limit=1000");
+    std::vector<Duration> times;
+    for (std::string page_path = first_page;;) {
+      const TimePoint start_time = Clock::now();
+      ASSIGN_OR_RETURN(const Json page, client.get_resource(page_path));
+      times.push_back(Clock::now() - start_time);
+      const std::string token = get_field(page, "next_page_token");
+      if (token.empty() || has_limit) return times;
+      page_path = first_page + "&page_token=" + encode_url_component(token);
+    }
+  });
 }
 
 Expected<void> GatewayApi::create_empty_tenant(std::string_view name) {
@@ -255,23 +383,22 @@ Expected<void> GatewayApi::delete_tenant(std::size_t tenant_index) {
 }
 
 Expected<void> GatewayApi::delete_network(std::size_t network_index) {
-  return delete_resource(get_tenant_path(plan_.networks[network_index].tenant_index) +
-                         "/networks/" + get_network_name(network_index));
+  const peer::TunnelId id = plan_.networks[network_index].tunnel_ids.front();
+  const std::string name = get_network_name(network_index);
+  if (is_laptop(id)) RETURN_IF_ERROR(delete_resource(get_list_path(id, "endpoints/") + name));
+  return delete_resource(get_list_path(id, "networks/") + name);
 }
 
 Expected<void> GatewayApi::delete_tunnel(peer::TunnelId id) {
-  return delete_resource(get_tunnel_path(id));
+  return delete_resource(get_list_path(id, is_laptop(id) ? "users/" : "tunnels/") +
+                         get_tunnel_name(id));
 }
 
 Expected<std::vector<std::string>> GatewayApi::list_tunnel_nodes(
     const std::vector<std::string>& node_names) {
   const std::string query =
       node_names.empty() ? "" : fmt::format("&node={}", fmt::join(node_names, ","));
-  Expected<Json> result = list_current_resources("/v1/tunnels?fields=tenant,name,node" + query);
-  // Benchmarks also drive releases that lack these parameters.
-  if (!result && result.error().code == ErrorCode::invalid_argument)
-    result = list_current_resources("/v1/tunnels");
-  ASSIGN_OR_RETURN(const Json tunnels, std::move(result));
+  ASSIGN_OR_RETURN(const Json tunnels, list_current_tunnels("node", query));
   std::vector<std::string> nodes(plan_.tunnels.size());
   RETURN_IF_ERROR(visit_tunnels(tunnels, "name", [&](peer::TunnelId id, const Json& tunnel) {
     nodes[id] = get_field(tunnel, "node");
@@ -280,8 +407,7 @@ Expected<std::vector<std::string>> GatewayApi::list_tunnel_nodes(
 }
 
 Expected<std::vector<std::string>> GatewayApi::list_up_tunnel_nodes() {
-  ASSIGN_OR_RETURN(const Json tunnels,
-                   list_current_resources("/v1/tunnels?fields=tenant,name,node,state"));
+  ASSIGN_OR_RETURN(const Json tunnels, list_current_tunnels("node,state"));
   std::vector<std::string> nodes(plan_.tunnels.size());
   RETURN_IF_ERROR(visit_tunnels(tunnels, "name", [&](peer::TunnelId id, const Json& tunnel) {
     if (get_field(tunnel, "state") == "up") nodes[id] = get_field(tunnel, "node");
@@ -299,8 +425,21 @@ Expected<std::vector<std::uint64_t>> GatewayApi::list_usage() {
   return counts;
 }
 
+Expected<std::set<IpPrefix>> GatewayApi::list_learned_prefixes(peer::TunnelId id) {
+  ASSIGN_OR_RETURN(const std::string path, find_tunnel_path(id));
+  ASSIGN_OR_RETURN(const Json routes, get_resource(path + "/routes"));
+  std::set<IpPrefix> prefixes;
+  if (get_field(routes, "bgp_state") != "established") return prefixes;
+  for (const Json& route : routes.at("learned")) {
+    ASSIGN_OR_RETURN(const IpPrefix prefix, IpPrefix::parse(get_field(route, "prefix")));
+    if (get_field<bool>(route, "is_selected")) prefixes.insert(prefix);
+  }
+  return prefixes;
+}
+
 Expected<std::string> GatewayApi::get_tunnel_node(peer::TunnelId id) {
-  ASSIGN_OR_RETURN(const Json tunnel, get_resource(get_tunnel_path(id)));
+  ASSIGN_OR_RETURN(const std::string path, find_tunnel_path(id));
+  ASSIGN_OR_RETURN(const Json tunnel, get_resource(path));
   return get_field(tunnel, "node");
 }
 
@@ -308,7 +447,8 @@ Expected<std::string> GatewayApi::move_tunnel(peer::TunnelId id,
                                               const std::optional<std::string>& target_node) {
   Json body = Json::object();
   if (target_node) body["to"] = *target_node;
-  ASSIGN_OR_RETURN(const Json tunnel, post_resource(get_tunnel_path(id) + "/move", body));
+  ASSIGN_OR_RETURN(const std::string path, find_tunnel_path(id));
+  ASSIGN_OR_RETURN(const Json tunnel, post_resource(path + "/move", body));
   return get_field(tunnel, "node");
 }
 

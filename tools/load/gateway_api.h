@@ -44,11 +44,22 @@ class GatewayApi {
                                                   bool is_draining);
 
   [[nodiscard]] Expected<void> create_tenant(std::size_t tenant_index);
+  // Also creates the endpoint of a network of laptops. vteps are those of the network's hosts.
   // Returns the gateway's MAC address in the network.
   [[nodiscard]] Expected<MacAddress> create_network(std::size_t network_index,
-                                                    const Endpoint& vtep);
-  // Fails with ErrorCode::resource_exhausted if admission refuses the tunnel.
+                                                    std::span<const Endpoint> vteps);
+  // Fails with ErrorCode::resource_exhausted if admission refuses the tunnel. For a laptop, it
+  // creates the user.
   [[nodiscard]] Expected<peer::Credentials> create_tunnel(peer::TunnelId id);
+
+  // For tunnels outside the plan, in its first network. The first returns the tunnel's name.
+  [[nodiscard]] Expected<std::string> create_unconnected_tunnel();
+  [[nodiscard]] Expected<void> delete_unconnected_tunnel(std::string_view name);
+
+  // Returns paths with filters that match all, few or none of the plan's resources.
+  [[nodiscard]] std::vector<std::string> make_filtered_list_paths(std::string_view node_name) const;
+  // Reads the list, or only its first page if path has a limit, and returns each page's time.
+  [[nodiscard]] Expected<std::vector<Duration>> time_list_pages(std::string_view path);
 
   // For tenants outside the plan. name follows the run's tenant prefix.
   [[nodiscard]] Expected<void> create_empty_tenant(std::string_view name);
@@ -69,6 +80,8 @@ class GatewayApi {
   [[nodiscard]] Expected<std::vector<std::string>> list_up_tunnel_nodes();
   // Returns the packets of both directions in the usage records, by TunnelId.
   [[nodiscard]] Expected<std::vector<std::uint64_t>> list_usage();
+  // Returns the routes in use, which are none unless the BGP session is established.
+  [[nodiscard]] Expected<std::set<IpPrefix>> list_learned_prefixes(peer::TunnelId id);
   [[nodiscard]] Expected<std::string> get_tunnel_node(peer::TunnelId id);
   // Returns the tunnel's node when the move is complete.
   [[nodiscard]] Expected<std::string> move_tunnel(peer::TunnelId id,
@@ -80,9 +93,12 @@ class GatewayApi {
   std::invoke_result_t<Request, ApiClient&> send_request(Request request);
   [[nodiscard]] Expected<nlohmann::json> get_resource(std::string_view path);
   [[nodiscard]] Expected<nlohmann::json> list_resources(std::string_view path);
-  // Fails instead of returning stale data.
-  [[nodiscard]] Expected<nlohmann::json> list_current_resources(std::string_view path) const;
-  // Calls visit for each of items that belongs to this run. name_field has the tunnel's name.
+  // Lists the tunnels and the sessions, of which a user's latest is last. query has parameters that
+  // both lists take. Fails instead of returning stale data.
+  [[nodiscard]] Expected<nlohmann::json> list_current_tunnels(std::string_view fields,
+                                                              std::string_view query = "") const;
+  // Calls visit for each of items that belongs to the plan. name_field has the tunnel's name,
+  // unless the item has a user.
   [[nodiscard]] Expected<void> visit_tunnels(
       const nlohmann::json& items, std::string_view name_field,
       const std::function<void(peer::TunnelId, const nlohmann::json&)>& visit) const;
@@ -92,8 +108,15 @@ class GatewayApi {
 
   [[nodiscard]] std::string get_tenant_path(std::string_view name) const;
   [[nodiscard]] std::string get_tenant_path(std::size_t tenant_index) const;
-  [[nodiscard]] std::string get_tunnels_path(peer::TunnelId id) const;
-  [[nodiscard]] std::string get_tunnel_path(peer::TunnelId id) const;
+  // kind is "tunnels", "users" or "sessions".
+  [[nodiscard]] std::string get_list_path(peer::TunnelId id, std::string_view kind) const;
+  // For a laptop, returns that of its latest session.
+  [[nodiscard]] Expected<std::string> find_tunnel_path(peer::TunnelId id);
+  [[nodiscard]] bool is_laptop(peer::TunnelId id) const {
+    return plan_.tunnels[id].config.kind == peer::DeviceKind::laptop;
+  }
+  // Returns the fields that tunnels and endpoints share.
+  [[nodiscard]] nlohmann::json make_policy_fields(const peer::TunnelConfig& config) const;
 
   const ApiClientConfig config_;
   const scenario::Plan& plan_;
@@ -101,6 +124,8 @@ class GatewayApi {
   const std::string frontend_group_;  // Of every network.
   bool allows_default_ciphers_ = false;
   std::atomic<std::size_t> client_count_ = 0;
+  std::atomic<std::size_t> unconnected_tunnel_count_ = 0;
+  Synchronized<std::map<std::size_t, std::string>> endpoint_gateway_ids_;  // By network index.
   Synchronized<std::vector<std::unique_ptr<ApiClient>>> idle_clients_;
 };
 

@@ -12,6 +12,7 @@ namespace {
 
 // A thread needs spare time to catch up after a stall.
 constexpr double target_thread_utilization = 0.4;
+constexpr std::size_t max_tunnels_per_task = 16'384;
 
 // Returns the approximate share of a core that it takes to play tunnel. Nearly all of it is the
 // kernel's cost per datagram, which segmentation offload divides between the packets of a run.
@@ -21,27 +22,27 @@ double estimate_utilization(const scenario::PlannedTunnel& tunnel) {
   return (tunnel.get_packet_rate() + background_packets_per_second) * to_seconds(packet_cost);
 }
 
-// Returns the utilization of each network at the scenario's highest load.
-std::vector<double> estimate_network_loads(const scenario::Scenario& scenario,
-                                           const scenario::Plan& plan) {
+// Returns the utilization of each host at the scenario's highest load.
+std::vector<double> estimate_host_loads(const scenario::Scenario& scenario,
+                                        const scenario::Plan& plan) {
   double max_load_factor = 1;
   for (const scenario::Event& event : scenario.events) {
     if (const auto* const set_load = std::get_if<scenario::SetLoad>(&event.action)) {
       max_load_factor = std::max(max_load_factor, set_load->factor);
     }
   }
-  std::vector<double> loads(plan.networks.size());
+  std::vector<double> loads(plan.hosts.size());
   for (const scenario::PlannedTunnel& tunnel : plan.tunnels) {
-    loads[tunnel.network_index] += max_load_factor * estimate_utilization(tunnel);
+    loads[tunnel.host_index] += max_load_factor * estimate_utilization(tunnel);
   }
   return loads;
 }
 
-std::size_t choose_thread_count(const std::vector<double>& network_loads, std::size_t core_count) {
-  const double utilization = std::reduce(network_loads.begin(), network_loads.end());
+std::size_t choose_thread_count(const std::vector<double>& host_loads, std::size_t core_count) {
+  const double utilization = std::reduce(host_loads.begin(), host_loads.end());
   const std::size_t required_count =
       std::lround(std::ceil(utilization / target_thread_utilization));
-  return std::min({required_count, (core_count + 1) / 2, network_loads.size()});
+  return std::min({required_count, (core_count + 1) / 2, host_loads.size()});
 }
 
 }  // namespace
@@ -53,14 +54,14 @@ Expected<std::unique_ptr<Generator>> Generator::start(
   std::unique_ptr<Generator> generator(new Generator(plan));
   peer::RandomEngine engine(seed);
   const std::uint64_t salt = engine();
-  const std::vector<double> network_loads = estimate_network_loads(scenario, plan);
+  const std::vector<double> host_loads = estimate_host_loads(scenario, plan);
   const std::size_t thread_count = scenario.generator_thread_count.value_or(
-      choose_thread_count(network_loads, cores.empty() ? count_available_cores() : cores.size()));
-  generator->assign_networks_to_threads(network_loads, thread_count);
+      choose_thread_count(host_loads, cores.empty() ? count_available_cores() : cores.size()));
+  generator->assign_hosts_to_threads(host_loads, thread_count);
   std::vector<bool> needs_pipeline(thread_count);
-  for (std::size_t index = 0; index < network_loads.size(); ++index) {
-    if (network_loads[index] > 1 && !scenario.generator_thread_count) {
-      needs_pipeline[generator->get_thread_index(index)] = true;
+  for (std::size_t index = 0; index < host_loads.size(); ++index) {
+    if (host_loads[index] > 1 && !scenario.generator_thread_count) {
+      needs_pipeline[generator->thread_indices_[index]] = true;
     }
   }
   const std::size_t nat_size =
@@ -91,40 +92,46 @@ Expected<std::unique_ptr<Generator>> Generator::start(
   return generator;
 }
 
-// Gives the most expensive remaining network to the least loaded thread.
-void Generator::assign_networks_to_threads(const std::vector<double>& network_loads,
-                                           std::size_t thread_count) {
-  std::vector<std::size_t> network_indices(plan_.networks.size());
-  std::iota(network_indices.begin(), network_indices.end(), 0);
-  std::ranges::stable_sort(network_indices, std::greater(),
-                           [&](std::size_t index) { return network_loads[index]; });
+// Gives the most expensive remaining host to the least loaded thread.
+void Generator::assign_hosts_to_threads(const std::vector<double>& host_loads,
+                                        std::size_t thread_count) {
+  std::vector<std::size_t> host_indices(plan_.hosts.size());
+  std::iota(host_indices.begin(), host_indices.end(), 0);
+  std::ranges::stable_sort(host_indices, std::greater(),
+                           [&](std::size_t index) { return host_loads[index]; });
 
-  thread_indices_.resize(plan_.networks.size());
+  thread_indices_.resize(plan_.hosts.size());
   std::vector<double> thread_loads(thread_count);
-  for (const std::size_t network_index : network_indices) {
+  for (const std::size_t host_index : host_indices) {
     const auto lowest_load = std::ranges::min_element(thread_loads);
-    *lowest_load += network_loads[network_index];
-    thread_indices_[network_index] = lowest_load - thread_loads.begin();
+    *lowest_load += host_loads[host_index];
+    thread_indices_[host_index] = lowest_load - thread_loads.begin();
   }
 }
 
-Endpoint Generator::get_vtep_endpoint(std::size_t network_index) const {
+std::vector<Endpoint> Generator::list_vtep_endpoints(std::size_t network_index) const {
   const scenario::PlannedNetwork& network = plan_.networks[network_index];
   const peer::TunnelConfig& config = plan_.tunnels[network.tunnel_ids.front()].config;
-  return {network.network.vtep_address,
-          threads_[thread_indices_[network_index]]->get_ports(config).vtep.number};
+  std::vector<Endpoint> endpoints;
+  for (const std::size_t host_index : network.host_indices) {
+    endpoints.push_back({network.network.vtep_address,
+                         threads_[thread_indices_[host_index]]->get_ports(config).vtep.number});
+  }
+  return endpoints;
 }
 
 void Generator::add_network(std::size_t network_index, const MacAddress& gateway_mac) {
-  GeneratorThread& thread = *threads_[thread_indices_[network_index]];
-  const auto add_tunnels = [&](peer::TunnelSet& tunnels, peer::Environment& /*environment*/) {
-    for (const TunnelId id : plan_.networks[network_index].tunnel_ids) {
-      peer::TunnelConfig config = plan_.tunnels[id].config;
-      config.network.gateway_mac = gateway_mac;
-      tunnels.add_tunnel(config, thread.get_ports(config));
-    }
-  };
-  thread.post_task(add_tunnels).get();
+  for (const std::size_t host_index : plan_.networks[network_index].host_indices) {
+    GeneratorThread& thread = *threads_[thread_indices_[host_index]];
+    const auto add_tunnels = [&](peer::TunnelSet& tunnels, peer::Environment& /*environment*/) {
+      for (const TunnelId id : plan_.hosts[host_index].tunnel_ids) {
+        peer::TunnelConfig config = plan_.tunnels[id].config;
+        config.network.gateway_mac = gateway_mac;
+        tunnels.add_tunnel(config, thread.get_ports(config));
+      }
+    };
+    thread.post_task(add_tunnels).get();
+  }
 }
 
 void Generator::apply_command(std::span<const TunnelId> ids, const peer::TunnelCommand& command) {
@@ -179,17 +186,25 @@ void Generator::visit_tunnels(
     const std::function<void(peer::TunnelSet&, std::size_t index)>& visit) {
   std::map<std::size_t, std::vector<std::size_t>> indices_by_thread;
   for (std::size_t index = 0; index < ids.size(); ++index) {
-    indices_by_thread[thread_indices_[plan_.tunnels[ids[index]].network_index]].push_back(index);
+    indices_by_thread[thread_indices_[plan_.tunnels[ids[index]].host_index]].push_back(index);
   }
-  std::vector<std::future<void>> completions;
-  completions.reserve(indices_by_thread.size());
-  for (const auto& entry : indices_by_thread) {
-    completions.push_back(threads_[entry.first]->post_task(
-        [&](peer::TunnelSet& tunnels, peer::Environment& /*environment*/) {
-          for (const std::size_t index : entry.second) visit(tunnels, index);
-        }));
+  // A thread sends and receives between two slices.
+  for (std::size_t offset = 0; !indices_by_thread.empty(); offset += max_tunnels_per_task) {
+    std::vector<std::future<void>> completions;
+    completions.reserve(indices_by_thread.size());
+    for (const auto& [thread_index, indices] : indices_by_thread) {
+      const auto slice = std::span(indices).subspan(
+          offset, std::min(max_tunnels_per_task, indices.size() - offset));
+      completions.push_back(threads_[thread_index]->post_task(
+          [&visit, slice](peer::TunnelSet& tunnels, peer::Environment& /*environment*/) {
+            for (const std::size_t index : slice) visit(tunnels, index);
+          }));
+    }
+    for (std::future<void>& completion : completions) completion.get();
+    std::erase_if(indices_by_thread, [offset](const auto& entry) {
+      return entry.second.size() <= offset + max_tunnels_per_task;
+    });
   }
-  for (std::future<void>& completion : completions) completion.get();
 }
 
 }  // namespace ipsecgw::load

@@ -20,10 +20,12 @@ class Generator {
       const peer::GatewayEndpoints& gateway, std::uint64_t seed, const CoreIndexes& cores,
       const HostTransportFactory& create_transport);
 
+  // Returns the thread of the network's first host.
   [[nodiscard]] std::size_t get_thread_index(std::size_t network_index) const {
-    return thread_indices_[network_index];
+    return thread_indices_[plan_.networks[network_index].host_indices.front()];
   }
-  [[nodiscard]] Endpoint get_vtep_endpoint(std::size_t network_index) const;
+  // Returns the VTEP of each of the network's hosts.
+  [[nodiscard]] std::vector<Endpoint> list_vtep_endpoints(std::size_t network_index) const;
   // Creates the network's tunnels, closed. It must precede every other call that names them.
   void add_network(std::size_t network_index, const MacAddress& gateway_mac);
 
@@ -42,14 +44,13 @@ class Generator {
  private:
   explicit Generator(const scenario::Plan& plan) : plan_(plan) {}
 
-  void assign_networks_to_threads(const std::vector<double>& network_loads,
-                                  std::size_t thread_count);
+  void assign_hosts_to_threads(const std::vector<double>& host_loads, std::size_t thread_count);
   // Calls visit with each index of ids, on the thread of that tunnel.
   void visit_tunnels(std::span<const TunnelId> ids,
                      const std::function<void(peer::TunnelSet&, std::size_t index)>& visit);
 
   const scenario::Plan& plan_;
-  std::vector<std::size_t> thread_indices_;  // By network index.
+  std::vector<std::size_t> thread_indices_;  // By host index.
   std::vector<std::unique_ptr<GeneratorThread>> threads_;
   std::shared_ptr<checker::StallLog> stalls_ = std::make_shared<checker::StallLog>();
   std::optional<StallMonitor> stall_monitor_;

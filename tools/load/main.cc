@@ -14,10 +14,12 @@
 #include "load/report.h"
 #include "load/scenario_runner.h"
 #include "scenario/description.h"
+#include "scenario/reduction.h"
 #include "shared/capacity/cpu_quota.h"
 #include "shared/common/field_reader.h"
 #include "shared/common/file.h"
 #include "shared/common/printable_text.h"
+#include "shared/common/units.h"
 
 namespace ipsecgw::load {
 namespace {
@@ -34,6 +36,8 @@ struct Arguments {
   std::optional<std::string> state_directory;
   std::optional<std::string> log_directory;
   std::optional<std::string> data_path;
+  std::optional<std::string> scale;
+  std::vector<std::string> skipped_event_names;
   bool is_dry_run = false;
   checker::TimeLimits time_limits = checker::TimeLimits::enforced;
   DeploymentArguments deployment;
@@ -138,6 +142,13 @@ void define_commands(CLI::App& app, Arguments& arguments) {
   run->add_option("--state-dir", arguments.state_directory,
                   "Attach to this running local cluster instead of starting one")
       ->type_name("DIR");
+  run->add_option("--scale", arguments.scale,
+                  "Run this fraction of the tunnels, nodes and traffic, such as 0.1 or 10%")
+      ->type_name("RATIO");
+  run->add_option("--skip", arguments.skipped_event_names, "Leave out the events with these names")
+      ->type_name("NAME")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   CLI::App* const demo =
       app.add_subcommand("demo", "Show moves and a failover, sized for this machine");
   for (CLI::App* const command : {run, demo}) {
@@ -187,6 +198,19 @@ Expected<scenario::Scenario> load_scenario(const Arguments& arguments) {
     FieldReader option(nlohmann::json{{"--data-path", *arguments.data_path}});
     scenario.cluster.settings.read_field(option, "data_path", "--data-path");
     RETURN_IF_ERROR(option.finish_reading());
+  }
+  if (arguments.scale) {
+    const Expected<double> factor = parse_ratio(*arguments.scale);
+    if (factor.value_or(0) == 0) {
+      return make_field_error(ErrorCode::invalid_argument, "--scale", "{}",
+                              factor ? "must be above 0" : factor.error().message);
+    }
+    scenario::scale_scenario(scenario, *factor);
+  }
+  for (const std::string& name : arguments.skipped_event_names) {
+    if (const Expected<void> status = scenario::skip_events(scenario, name); !status) {
+      return make_field_error(status.error().code, "--skip", "{}", status.error().message);
+    }
   }
   return scenario;
 }

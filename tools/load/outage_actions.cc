@@ -1,8 +1,15 @@
 // What must hold during an outage of the control plane, and after it.
 #include "load/action_executor.h"
 #include "load/process_metrics.h"
+#include "load/progress.h"
 
 namespace ipsecgw::load {
+namespace {
+
+// The time that the last probes of a round get to arrive.
+constexpr Duration probe_round_delay = 500ms;
+
+}  // namespace
 
 Expected<Targets> ActionExecutor::execute_action(const scenario::ExpectTraffic& /*action*/) {
   RETURN_IF_ERROR(wait_for_success([this] { return probe_all_tunnels(); }));
@@ -33,9 +40,7 @@ Expected<Targets> ActionExecutor::execute_action(const scenario::ExpectWitnesses
 Expected<Targets> ActionExecutor::wait_for_processes(
     ProcessRole role, const std::function<Expected<void>(const LocalProcess&)>& check) {
   Targets targets;
-  ASSIGN_OR_RETURN(targets.processes, selector_.choose_processes(
-                                          {.role = role, .selection = scenario::Selection::all},
-                                          std::bind_front(&ActionExecutor::is_responsive, this)));
+  ASSIGN_OR_RETURN(targets.processes, list_responsive_processes(role));
   for (const LocalProcess& process : targets.processes) {
     RETURN_IF_ERROR(wait_for_success([&] { return check(process); }));
   }
@@ -87,6 +92,48 @@ Expected<Targets> ActionExecutor::execute_action(const scenario::ExpectConvergen
                       "the tenant {} was created after the API had refused it", name);
   }
   return Targets{};
+}
+
+Expected<Targets> ActionExecutor::execute_action(const scenario::CrashCluster& action) {
+  ResolvedFault fault{.action = {.name = "crash", .effect = scenario::Kill{}}};
+  ASSIGN_OR_RETURN(fault.targets.processes, list_responsive_processes(std::nullopt));
+  // Each role needs the ones before it.
+  std::ranges::stable_sort(fault.targets.processes, {}, &LocalProcess::role);
+  context_.generator.apply_command(context_.all_tunnel_ids, [](auto& tunnel, TimePoint time) {
+    tunnel.get_checker().begin_exempt_period(time, /*has_overlapping_faults=*/true);
+  });
+  const TimePoint crash_time = Clock::now();
+  RETURN_IF_ERROR(run_fault(fault, /*is_overlapping=*/true));
+  const TimePoint proof_time = Clock::now();
+  RETURN_IF_ERROR(restart_targets(fault.targets));
+  RETURN_IF_ERROR(wait_for_all_tunnels(proof_time, crash_time + action.timeout));
+  context_.record.access_value([&](RunRecord& record) {
+    record.max_crash_recovery_time =
+        std::max(record.max_crash_recovery_time, {Clock::now() - crash_time});
+  });
+  context_.generator.apply_command(context_.all_tunnel_ids, [](auto& tunnel, TimePoint time) {
+    tunnel.get_checker().end_exempt_period(time);
+  });
+  return Targets{.tunnel_ids = context_.all_tunnel_ids};
+}
+
+Expected<void> ActionExecutor::wait_for_all_tunnels(TimePoint proof_time, TimePoint deadline) {
+  const auto is_silent = [proof_time](const peer::SimulatedTunnel& tunnel) {
+    return tunnel.is_acknowledged() && tunnel.get_checker().find_silent_direction(proof_time);
+  };
+  for (TunnelIds ids = context_.all_tunnel_ids;;) {
+    RETURN_IF_ERROR(
+        apply_paced_command(context_, ids, [&](peer::SimulatedTunnel& tunnel, TimePoint time) {
+          if (is_silent(tunnel)) tunnel.send_one_probe(time);
+        }));
+    RETURN_IF_ERROR(sleep_until(context_.stop_token, Clock::now() + probe_round_delay));
+    ids = context_.generator.filter_tunnels(ids, is_silent);
+    if (ids.empty()) return {};
+    const std::string status =
+        fmt::format("{} tunnels, including tunnel-{}, fail their probes", ids.size(), ids.front());
+    if (Clock::now() > deadline) return make_error(ErrorCode::unavailable, "{}", status);
+    print_timed_progress(Clock::now() - get_start_time(), "waiting: " + status);
+  }
 }
 
 Expected<void> ActionExecutor::check_tunnel_placement() {

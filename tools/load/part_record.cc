@@ -112,8 +112,12 @@ void add_part(RunRecord& total, RunRecord part) {
   total.tunnel_count += part.tunnel_count;
   total.refused_tunnel_count += part.refused_tunnel_count;
   add_optional(total.committed_capacity_ratio, part.committed_capacity_ratio);
-  total.setup_count += part.setup_count;
-  total.setup_time = std::max(total.setup_time, part.setup_time);
+  total.setups.merge(part.setups);
+  total.sign_ins.merge(part.sign_ins);
+  total.sign_in_delays.merge(part.sign_in_delays);
+  total.reconnections.merge(part.reconnections);
+  total.bgp_session_count += part.bgp_session_count;
+  total.bgp_prefix_count += part.bgp_prefix_count;
   total.move_count += part.move_count;
   total.failed_over_tunnel_count += part.failed_over_tunnel_count;
   add_optional(total.failed_node_packets_per_second, part.failed_node_packets_per_second);

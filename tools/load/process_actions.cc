@@ -2,12 +2,15 @@
 #include <csignal>
 
 #include "load/action_executor.h"
+#include "load/process_metrics.h"
 #include "shared/common/units.h"
 
 namespace ipsecgw::load {
 namespace {
 
-constexpr Duration node_state_timeout = 60s;
+constexpr Duration node_start_timeout = 60s;
+constexpr Duration restart_timeout = 5min;
+constexpr Duration readiness_poll_interval = 100ms;
 // Listing a large pool without a pause would take much of a controller's event loop.
 constexpr Duration poll_delay_per_node = 400us;
 constexpr Duration election_timeout = 10s;
@@ -35,7 +38,7 @@ Expected<Targets> ActionExecutor::execute_action(const scenario::AddNodes& actio
   for (LocalProcess& process : targets.processes) {
     ASSIGN_OR_RETURN(process, context_.cluster.get_local().add_node());
   }
-  RETURN_IF_ERROR(wait_for_nodes(targets, &NodeStatus::is_active, "active"));
+  RETURN_IF_ERROR(wait_for_nodes(targets, &NodeStatus::is_active, "active", node_start_timeout));
   return targets;
 }
 
@@ -57,18 +60,18 @@ Expected<Targets> ActionExecutor::execute_action(const scenario::DrainNodes& act
     return targets;
   }
   RETURN_IF_ERROR(observe_moves(targets.tunnel_ids, [&]() -> Expected<std::size_t> {
-    if (context_.barrier.is_first_part()) RETURN_IF_ERROR(drain_targets(targets));
+    if (context_.barrier.is_first_part()) RETURN_IF_ERROR(drain_targets(targets, action.timeout));
     RETURN_IF_ERROR(wait_for_all_parts("drained"));
     return targets.tunnel_ids.size();
   }));
   return targets;
 }
 
-Expected<void> ActionExecutor::drain_targets(const Targets& targets) {
+Expected<void> ActionExecutor::drain_targets(const Targets& targets, Duration timeout) {
   const std::vector<std::string> names = targets.get_process_names();
   const TimePoint start_time = Clock::now();
   RETURN_IF_ERROR(context_.api.set_nodes_draining(names, /*is_draining=*/true));
-  RETURN_IF_ERROR(wait_for_nodes(targets, &NodeStatus::is_drained, "drained"));
+  RETURN_IF_ERROR(wait_for_nodes(targets, &NodeStatus::is_drained, "drained", timeout));
   context_.record.access_value([start_time](RunRecord& record) {
     record.max_drain_time = std::max(record.max_drain_time, {Clock::now() - start_time});
   });
@@ -101,9 +104,37 @@ Expected<Targets> ActionExecutor::execute_action(const scenario::RestartProcesse
                       .targets = targets};
   std::erase_if(fault.targets.processes,
                 [this](const LocalProcess& process) { return !is_responsive(process); });
+  limit_probed_tunnels(fault.targets, action.probed_tunnel_count);
+  const TimePoint start_time = Clock::now();
   RETURN_IF_ERROR(run_fault(fault, /*is_overlapping=*/false));
   RETURN_IF_ERROR(restart_targets(targets));
+  if (action.waits_for_readiness) RETURN_IF_ERROR(measure_restarts(targets, start_time));
   return targets;
+}
+
+Expected<void> ActionExecutor::measure_restarts(const Targets& targets, TimePoint start_time) {
+  ASSIGN_OR_RETURN(std::vector<LocalProcess> processes, context_.cluster.list_processes());
+  std::erase_if(processes, [&](const auto& process) { return !targets.has_process(process.name); });
+  for (const LocalProcess& process : processes) {
+    while (!is_ready(process)) {
+      if (Clock::now() > start_time + restart_timeout) {
+        return make_error(ErrorCode::unavailable, "{} is not ready after {}", process.name,
+                          format_duration(restart_timeout));
+      }
+      RETURN_IF_ERROR(sleep_until(context_.stop_token, Clock::now() + readiness_poll_interval));
+    }
+    context_.record.access_value([&](RunRecord& record) {
+      Duration& max_time = record.max_restart_times[process.role];
+      max_time = std::max(max_time, Clock::now() - start_time);
+    });
+  }
+  return {};
+}
+
+Expected<std::vector<LocalProcess>> ActionExecutor::list_responsive_processes(
+    std::optional<ProcessRole> role) {
+  return selector_.choose_processes({.role = role, .selection = scenario::Selection::all},
+                                    std::bind_front(&ActionExecutor::is_responsive, this));
 }
 
 Expected<Targets> ActionExecutor::execute_action(const scenario::ResumeProcesses& action) {
@@ -175,6 +206,9 @@ Expected<void> ActionExecutor::resume_targets(const Targets& targets) {
   for (const LocalProcess& process : targets.processes) {
     if (!context_.cluster.get_local().signal_process(process.name, SIGCONT)) {
       RETURN_IF_ERROR(restart_targets({{process}}));
+    } else if (process.role == ProcessRole::frontend && process.pid) {
+      changes_.access_value(
+          [&](ProcessChanges& changes) { changes.resumed_frontends[process.name] = *process.pid; });
     }
     changes_.access_value([&](ProcessChanges& changes) { changes.paused.erase(process.name); });
   }
@@ -182,7 +216,7 @@ Expected<void> ActionExecutor::resume_targets(const Targets& targets) {
 }
 
 Expected<void> ActionExecutor::wait_for_nodes(const Targets& targets, bool NodeStatus::*condition,
-                                              std::string_view state_name) {
+                                              std::string_view state_name, Duration timeout) {
   std::vector<std::string> remaining_names = targets.get_process_names();
   const auto poll_nodes = [&]() -> Expected<bool> {
     ASSIGN_OR_RETURN(const std::vector<NodeStatus> nodes, context_.api.list_nodes());
@@ -195,10 +229,10 @@ Expected<void> ActionExecutor::wait_for_nodes(const Targets& targets, bool NodeS
     return false;
   };
   ASSIGN_OR_RETURN(const bool is_done,
-                   wait_until(context_.stop_token, Clock::now() + node_state_timeout, poll_nodes));
+                   wait_until(context_.stop_token, Clock::now() + timeout, poll_nodes));
   if (is_done) return {};
   return make_error(ErrorCode::unavailable, "{} is not {} after {}", remaining_names.front(),
-                    state_name, format_duration(node_state_timeout));
+                    state_name, format_duration(timeout));
 }
 
 bool ActionExecutor::is_responsive(const LocalProcess& process) {

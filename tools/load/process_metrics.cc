@@ -11,17 +11,22 @@
 namespace ipsecgw::load {
 namespace {
 
-// Returns the rest of each line of the /metrics page at endpoint that begins with prefix.
-std::vector<std::string> fetch_samples(const Endpoint& endpoint, std::string_view prefix) {
+// Returns the rest of each line of the HTTP response for path that begins with prefix.
+std::vector<std::string> fetch_lines(const Endpoint& endpoint, std::string_view path,
+                                     std::string_view prefix) {
   boost::asio::ip::tcp::iostream stream;
   stream.expires_after(1s);
   stream.connect(endpoint.address.to_string(), std::to_string(endpoint.port));
-  stream << "GET /metrics HTTP/1.0\r\n\r\n" << std::flush;
-  std::vector<std::string> samples;
+  stream << "GET " << path << " HTTP/1.0\r\n\r\n" << std::flush;
+  std::vector<std::string> lines;
   for (std::string line; std::getline(stream, line);) {
-    if (line.starts_with(prefix)) samples.push_back(line.substr(prefix.size()));
+    if (line.starts_with(prefix)) lines.push_back(line.substr(prefix.size()));
   }
-  return samples;
+  return lines;
+}
+
+std::vector<std::string> fetch_samples(const Endpoint& endpoint, std::string_view prefix) {
+  return fetch_lines(endpoint, "/metrics", prefix);
 }
 
 // Returns the samples of a metric with at most one label, by the value of that label.
@@ -113,6 +118,21 @@ bool is_leader(const LocalProcess& process) {
 bool is_frontend_healthy(const Endpoint& metrics_endpoint) {
   return !fetch_samples(metrics_endpoint, "ipsecgw_frontend_health{check=\"most_nodes\"} 1")
               .empty();
+}
+
+bool is_ready(const LocalProcess& process) {
+  if (process.role == ProcessRole::store) return is_voting(process);
+  const std::vector<std::string> statuses =
+      fetch_lines(process.metrics_endpoint, "/readyz", "HTTP/1.");
+  if (statuses.empty() || statuses.front().find(" 200") == std::string::npos) return false;
+  if (process.role != ProcessRole::controller) return true;
+  // In a large cluster, the scheduler and its standby run no shards.
+  const auto is_working = [](const std::string& sample) {
+    return (sample.starts_with("shards ") || sample.starts_with("is_scheduler")) &&
+           !sample.ends_with(" 0");
+  };
+  return std::ranges::any_of(fetch_samples(process.metrics_endpoint, "ipsecgw_controller_"),
+                             is_working);
 }
 
 bool is_voting(const LocalProcess& member) {

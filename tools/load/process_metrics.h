@@ -33,6 +33,10 @@ namespace ipsecgw::load {
 // Whether the front end forwards packets and reaches most nodes.
 [[nodiscard]] bool is_frontend_healthy(const Endpoint& metrics_endpoint);
 
+// Whether process does its work: it is ready, and a controller also has shards or the role of the
+// scheduler or its standby.
+[[nodiscard]] bool is_ready(const LocalProcess& process);
+
 // Whether a store member has caught up, votes and knows a leader.
 [[nodiscard]] bool is_voting(const LocalProcess& member);
 

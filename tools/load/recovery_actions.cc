@@ -7,6 +7,8 @@ namespace ipsecgw::load {
 namespace {
 
 constexpr Duration recovery_timeout = 30s;
+// A poll reads the controllers' metrics, which must take little of their time.
+constexpr int pause_per_poll_time = 4;
 
 // Each returns whether the recovery is complete, and then stores its times in fault.
 bool measure_failover(const LocalProcess& controller, FaultRecord& fault) {
@@ -37,22 +39,28 @@ Expected<Targets> ActionExecutor::execute_action(const scenario::MeasureRecovery
                                               [](auto& /*process*/) { return true; }));
   std::vector<FaultRecord> faults =
       context_.record.access_value([](const RunRecord& record) { return record.faults; });
-  if (faults.empty() || targets.size() != 1 ||
-      faults.back().process_names != std::vector{targets.front().name} ||
-      (targets.front().role != ProcessRole::node &&
-       targets.front().role != ProcessRole::controller)) {
+  const bool are_controllers = std::ranges::count(targets, ProcessRole::controller,
+                                                  &LocalProcess::role) == std::ssize(targets);
+  if (faults.empty() || targets.empty() ||
+      !std::ranges::is_permutation(faults.back().process_names,
+                                   Targets{targets}.get_process_names()) ||
+      (!are_controllers && (targets.size() != 1 || targets.front().role != ProcessRole::node))) {
     return make_error(ErrorCode::failed_precondition,
-                      "`after` must name the latest fault, of one node or one controller");
+                      "`after` must name the latest fault, of one node or of controllers");
   }
   ASSIGN_OR_RETURN(const std::vector<LocalProcess> controllers,
-                   selector_.choose_processes(
-                       {.role = ProcessRole::controller, .selection = scenario::Selection::all},
-                       std::bind_front(&ActionExecutor::is_responsive, this)));
+                   list_responsive_processes(ProcessRole::controller));
   if (controllers.empty()) return make_error(ErrorCode::unavailable, "no controller is running");
-  const auto measure_recovery = [&] {
-    return targets.front().role == ProcessRole::node
-               ? measure_failover(controllers.front(), faults.back())
-               : measure_takeover(controllers, faults.back());
+  const auto measure_recovery = [&]() -> Expected<bool> {
+    const TimePoint poll_time = Clock::now();
+    if (targets.front().role == ProcessRole::node
+            ? measure_failover(controllers.front(), faults.back())
+            : measure_takeover(controllers, faults.back())) {
+      return true;
+    }
+    RETURN_IF_ERROR(sleep_until(context_.stop_token,
+                                Clock::now() + pause_per_poll_time * (Clock::now() - poll_time)));
+    return false;
   };
   ASSIGN_OR_RETURN(
       const bool has_recovered,

@@ -56,6 +56,7 @@ OrderedJson convert_diagnostics(const RunRecord& record) {
   add_incidents("renegotiations", findings.renegotiations);
   add_incidents("unreachable_tunnels", findings.unreachable_tunnels);
   add_incidents("fault_losses", findings.fault_losses);
+  add_incidents("collateral_losses", findings.collateral_losses);
   add_incidents("move_losses", findings.move_losses);
   add_incidents("other_losses", findings.other_losses);
   add_incidents("slow_move_bins", findings.slow_move_bins);
@@ -160,6 +161,15 @@ Report::Report(const scenario::Scenario& scenario, RunRecord record,
     if (promise.verdict != checker::Verdict::violated) continue;
     failures_.push_back(fmt::format("{} is violated: {}", promise.id, promise.evidence));
   }
+  for (const auto& [bounds, relation] :
+       {std::pair(&scenario.minimums, "at least"), std::pair(&scenario.maximums, "at most")}) {
+    for (const scenario::FigureBound& bound : *bounds) {
+      const std::optional<double> value = get_figure(bound.figure);
+      bounded_figures_ += fmt::format(
+          "{:<14}{} = {} ({} {})\n", bounded_figures_.empty() ? "Figures" : "", bound.figure,
+          value ? fmt::format("{:.7g}", *value) : "null", relation, bound.value);
+    }
+  }
   if (!record_.errors.empty()) return;  // The error explains any unmet bound.
   for (std::string& message :
        find_unmet_bounds(figures_, scenario.minimums, scenario.maximums, time_limits)) {
@@ -206,7 +216,7 @@ std::string Report::format_summary() const {
       text += fmt::format("{}  {:<8}  {}\n              {}\n", promise.id,
                           get_verdict_name(promise.verdict), promise.statement, promise.evidence);
     }
-    text += '\n' + format_speed() + format_losses(record_) + '\n';
+    text += '\n' + format_speed() + format_losses(record_) + bounded_figures_ + '\n';
   }
   text += fmt::format("{}{} (seed {})\n", has_passed() ? "PASSED" : "FAILED",
                       time_limits_ == checker::TimeLimits::ignored ? " without time limits" : "",

@@ -29,6 +29,7 @@ class Report {
   std::vector<Figure> figures_;
   std::vector<checker::PromiseResult> promises_;
   std::vector<std::string> failures_;
+  std::string bounded_figures_;  // One line for each of the scenario's bounds.
 };
 
 }  // namespace ipsecgw::load

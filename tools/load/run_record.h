@@ -88,6 +88,37 @@ struct UsageComparison {
   }
 };
 
+struct HandshakeTotals {
+  std::uint64_t count = 0;
+  Duration time{};  // Summed over the events, each until its last handshake has ended.
+
+  // The parts of a run work at the same time.
+  void merge(const HandshakeTotals& other) {
+    count += other.count;
+    time = std::max(time, other.time);
+  }
+};
+
+// The result of one event measure_controllers. Each maximum is over the controllers that ran.
+struct ControllerUsage {
+  std::size_t controller_count = 0;
+  double max_core_count = 0;
+  std::uint64_t max_byte_count = 0;
+  double max_thread_utilization = 0;
+  std::string busiest_thread;  // "PROCESS/THREAD".
+};
+
+// The API's requests of one kind.
+struct RequestTotals {
+  std::uint64_t count = 0;
+  std::optional<Duration> max_time;
+
+  void add_request(Duration time) {
+    ++count;
+    max_time = std::max(max_time, {time});
+  }
+};
+
 struct RunRecord {
   std::uint64_t seed = 0;
   TimePoint start_time;  // Of the traffic.
@@ -101,8 +132,10 @@ struct RunRecord {
   std::optional<double> committed_capacity_ratio;     // When the traffic starts.
   std::optional<double> min_node_packets_per_second;  // As planned, when the traffic starts.
   FloodTotals floods;
-  std::uint64_t setup_count = 0;
-  Duration setup_time{};
+  HandshakeTotals setups;
+  HandshakeTotals sign_ins;  // Those of the setups that started at a given rate.
+  checker::DelayHistogram sign_in_delays;
+  HandshakeTotals reconnections;  // Those of restarted peers.
 
   std::uint64_t move_count = 0;
   std::optional<Duration> max_drain_time;
@@ -111,6 +144,15 @@ struct RunRecord {
   std::uint64_t failed_leader_count = 0;
   std::uint64_t failed_over_tunnel_count = 0;
   std::optional<std::uint64_t> failed_node_packets_per_second;
+
+  std::map<ProcessRole, Duration> max_restart_times;
+  std::optional<Duration> max_crash_recovery_time;
+  RequestTotals changes;
+  RequestTotals list_pages;
+  std::vector<ControllerUsage> controller_usages;
+  std::optional<std::uint64_t> written_record_count;
+  std::uint64_t bgp_session_count = 0;  // Both are of the latest expect_routes.
+  std::uint64_t bgp_prefix_count = 0;
 
   std::vector<std::string> refused_tenant_names;
   std::optional<Duration> max_refusal_time;

@@ -20,6 +20,12 @@ std::size_t count_role(std::span<const LocalProcess> processes, ProcessRole role
   return std::ranges::count(processes, role, &LocalProcess::role);
 }
 
+bool may_end_api(std::span<const LocalProcess> targets, std::size_t controller_count) {
+  return std::ranges::count_if(targets, is_in_control_plane) > 1 &&
+         (count_role(targets, ProcessRole::store) > 0 ||
+          2 * count_role(targets, ProcessRole::controller) > controller_count);
+}
+
 std::size_t compute_store_quorum_size(std::span<const LocalProcess> processes) {
   return count_role(processes, ProcessRole::store) / 2 + 1;
 }
@@ -71,16 +77,22 @@ Expected<TunnelIds> TargetSelector::select_tunnels(const scenario::TunnelSelecto
   }
   // The filter runs on the threads that send packets, so it visits as few tunnels as it can.
   const std::size_t count = selector.count.value_or(ids.size());
-  TunnelIds selected_ids = context_.generator.filter_tunnels(
-      std::span(ids).first(std::min(count, ids.size())), is_eligible);
-  if (!selector.count || selected_ids.size() == count) return selected_ids;
-  selected_ids = context_.generator.filter_tunnels(ids, is_eligible);
+  TunnelIds selected_ids;
+  for (std::span<const TunnelId> rest = ids; !rest.empty() && selected_ids.size() < count;) {
+    const std::size_t visit_count =
+        std::min(rest.size(), std::max(count, ids.size() - rest.size()));
+    std::ranges::copy(context_.generator.filter_tunnels(rest.first(visit_count), is_eligible),
+                      std::back_inserter(selected_ids));
+    rest = rest.subspan(visit_count);
+  }
+  if (!selector.count) return selected_ids;
   RETURN_IF_ERROR(keep_first(selected_ids, count, "tunnels"));
   return selected_ids;
 }
 
 Expected<Targets> TargetSelector::select_processes(const scenario::ProcessSelector& selector,
                                                    const ProcessFilter& is_eligible) {
+  Targets targets{.selection_time = Clock::now()};
   TunnelIds ids = context_.generator.filter_tunnels(context_.all_tunnel_ids,
                                                     &peer::SimulatedTunnel::is_acknowledged);
   sort_by_packet_rate(ids);
@@ -93,13 +105,12 @@ Expected<Targets> TargetSelector::select_processes(const scenario::ProcessSelect
                          ? measure_node_packet_rates()
                          : sum_node_packet_rates(context_.plan, ids, placement.tunnel_nodes));
   }
-  Targets targets;
   ASSIGN_OR_RETURN(targets.processes, choose_processes(selector, is_eligible, packet_rates));
   Targets nodes = targets;
   std::erase_if(nodes.processes, std::not_fn(is_node));
   // A list of every tunnel delays the action by seconds in a large run, so it is made only before
   // a fault that may end the API.
-  if (std::ranges::count_if(targets.processes, is_in_control_plane) > 1) {
+  if (may_end_api(targets.processes, context_.scenario.cluster.controller_count)) {
     ASSIGN_OR_RETURN(placement, find_placement({}));
   } else if (selector.selection != Selection::busiest && !nodes.processes.empty()) {
     std::vector<std::string> names = nodes.get_process_names();
@@ -115,6 +126,8 @@ Expected<Targets> TargetSelector::select_processes(const scenario::ProcessSelect
     if (is_unlocated) targets.unlocated_tunnel_ids.push_back(id);
     if (is_hosted || is_unlocated || node_name == selector.witnessed_node || !has_only_nodes) {
       targets.tunnel_ids.push_back(id);
+    } else {
+      targets.independent_tunnel_ids.push_back(id);
     }
   }
   return targets;
@@ -198,8 +211,9 @@ Expected<std::vector<LocalProcess>> TargetSelector::choose_processes(
                              [&](const LocalProcess& node) { return packet_rates[node.name]; });
   }
   if (selector.witnessed_node) RETURN_IF_ERROR(keep_witnesses(selected, *selector.witnessed_node));
-  const bool selects_all =
-      selector.selection == Selection::previous || selector.selection == Selection::all;
+  const bool selects_all = selector.selection == Selection::previous ||
+                           selector.selection == Selection::all ||
+                           selector.selection == Selection::stopped;
   if (selector.count || !selects_all) {
     RETURN_IF_ERROR(keep_first(selected, selector.count.value_or(default_count), "processes"));
   }
@@ -215,6 +229,10 @@ bool TargetSelector::matches_selector(const scenario::ProcessSelector& selector,
   if (selector.name) return equals_ignoring_case(*selector.name, process.name);
   if (selector.selection == Selection::previous) return previous_targets_.has_process(process.name);
   if (selector.role && process.role != selector.role) return false;
+  if (selector.selection == Selection::stopped) {
+    return changes_.access_value(
+        [&](const auto& changes) { return changes.is_stopped(process.name); });
+  }
   return selector.selection != Selection::leader || is_leader(process);
 }
 

@@ -12,6 +12,9 @@ struct Targets {
   TunnelIds hosted_tunnel_ids;  // Those on the nodes among processes.
   // Those that may be on these nodes too: they have failed over, and the API cannot say where to.
   TunnelIds unlocated_tunnel_ids;
+  // The tunnels that were up at selection_time, and that depended on none of processes.
+  TunnelIds independent_tunnel_ids;
+  TimePoint selection_time;
 
   [[nodiscard]] std::vector<std::string> get_process_names() const;
   [[nodiscard]] bool has_process(const std::string& name) const;

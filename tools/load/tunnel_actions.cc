@@ -33,7 +33,8 @@ Expected<Targets> ActionExecutor::execute_action(const scenario::OpenTunnels& ac
     return !tunnel.is_acknowledged() && !tunnel.is_connecting();
   };
   ASSIGN_OR_RETURN(const TunnelIds ids, selector_.select_tunnels(action.tunnels, is_closed));
-  ASSIGN_OR_RETURN(const TunnelIds admitted_ids, lifecycle_.open_tunnels(ids));
+  ASSIGN_OR_RETURN(const TunnelIds admitted_ids,
+                   lifecycle_.open_tunnels(ids, action.handshakes_per_second));
   return Targets{.tunnel_ids = admitted_ids};
 }
 
@@ -62,7 +63,7 @@ Expected<Targets> ActionExecutor::execute_action(const scenario::RekeyTunnels& a
 Expected<Targets> ActionExecutor::execute_action(const scenario::RestartPeers& action) {
   ASSIGN_OR_RETURN(const TunnelIds ids,
                    selector_.select_tunnels(action.tunnels, &SimulatedTunnel::is_acknowledged));
-  RETURN_IF_ERROR(lifecycle_.restart_peers(ids));
+  RETURN_IF_ERROR(lifecycle_.restart_peers(ids, action.handshakes_per_second));
   return Targets{.tunnel_ids = ids};
 }
 

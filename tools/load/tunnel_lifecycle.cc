@@ -1,5 +1,6 @@
 #include "load/tunnel_lifecycle.h"
 
+#include "load/progress.h"
 #include "shared/common/units.h"
 
 namespace ipsecgw::load {
@@ -9,11 +10,14 @@ namespace {
 // latency of a handshake and not the rate that the gateway sustains.
 constexpr std::size_t handshake_concurrency_divisor = 50;
 constexpr std::size_t min_handshake_concurrency = 256;
-constexpr Duration handshake_poll_interval = 2ms;
+constexpr Duration min_handshake_poll_interval = 2ms;
+constexpr Duration poll_delay_per_handshake = 4us;
 // Without any handshake completing. It allows five retransmissions over a lossy WAN.
 constexpr Duration handshake_timeout = 35s;
+constexpr Duration handshake_print_interval = 10s;
 constexpr Duration pacing_interval = 4ms;
-constexpr std::size_t tunnels_per_pacing_interval = 32;
+constexpr std::size_t min_tunnels_per_pacing_interval = 32;
+constexpr Duration max_pacing_duration = 16s;
 
 // Removes at most max_count elements from the start of ids, and returns them.
 std::span<const TunnelId> take_first(std::span<const TunnelId>& ids, std::size_t max_count) {
@@ -28,21 +32,27 @@ Expected<void> TunnelLifecycle::create_tenants_and_networks() {
   RETURN_IF_ERROR(run_in_parallel(context_.stop_token, context_.plan.tenant_count,
                                   std::bind_front(&GatewayApi::create_tenant, &context_.api)));
   const auto create_network = [this](std::size_t index) -> Expected<void> {
-    const Endpoint vtep = context_.generator.get_vtep_endpoint(index);
-    ASSIGN_OR_RETURN(const MacAddress gateway_mac, context_.api.create_network(index, vtep));
+    const std::vector<Endpoint> vteps = context_.generator.list_vtep_endpoints(index);
+    ASSIGN_OR_RETURN(const MacAddress gateway_mac, context_.api.create_network(index, vteps));
     context_.generator.add_network(index, gateway_mac);
     return {};
   };
   return run_in_parallel(context_.stop_token, context_.plan.networks.size(), create_network);
 }
 
-Expected<TunnelIds> TunnelLifecycle::open_tunnels(const TunnelIds& ids) {
+Expected<TunnelIds> TunnelLifecycle::open_tunnels(
+    const TunnelIds& ids, std::optional<std::uint32_t> handshakes_per_second) {
   const auto create_tunnel = [&](std::size_t index) -> Expected<void> {
     const TunnelId id = ids[index];
-    if (credentials_.access_value([id](auto& entries) { return entries.contains(id); })) return {};
+    if (is_configured(id)) return {};
     const Expected<peer::Credentials> credentials = context_.api.create_tunnel(id);
     if (credentials) {
-      credentials_.access_value([&](auto& entries) { entries[id] = *credentials; });
+      const checker::Commitment& commitment = context_.plan.tunnels[id].config.commitment;
+      configured_.access_value([&](ConfiguredTunnels& configured) {
+        if (!configured.credentials.insert_or_assign(id, *credentials).second) return;
+        configured.total_commitment.bits_per_second += commitment.bits_per_second;
+        configured.total_commitment.packets_per_second += commitment.packets_per_second;
+      });
     } else if (credentials.error().code == ErrorCode::resource_exhausted) {
       context_.record.access_value([](RunRecord& record) { ++record.refused_tunnel_count; });
     } else {
@@ -52,14 +62,17 @@ Expected<TunnelIds> TunnelLifecycle::open_tunnels(const TunnelIds& ids) {
   };
   RETURN_IF_ERROR(run_in_parallel(context_.stop_token, ids.size(), create_tunnel));
 
-  const std::map<TunnelId, peer::Credentials> credentials = credentials_.copy_value();
+  const std::map<TunnelId, peer::Credentials> credentials = configured_.copy_value().credentials;
   TunnelIds admitted_ids = ids;
   std::erase_if(admitted_ids, [&](TunnelId id) { return !credentials.contains(id); });
   const TimePoint start_time = Clock::now();
-  RETURN_IF_ERROR(run_handshakes(admitted_ids, [&](peer::SimulatedTunnel& tunnel, TimePoint time) {
+  const auto open_tunnel = [&](peer::SimulatedTunnel& tunnel, TimePoint time) {
     tunnel.open_tunnel(time, credentials.at(tunnel.get_id()));
-  }));
-  record_setups(admitted_ids, Clock::now() - start_time);
+  };
+  RETURN_IF_ERROR(run_handshakes(admitted_ids, open_tunnel, handshakes_per_second));
+  const Duration elapsed_time = Clock::now() - start_time;
+  record_setups(admitted_ids, elapsed_time);
+  if (handshakes_per_second) record_sign_ins(admitted_ids, start_time, *handshakes_per_second);
   return admitted_ids;
 }
 
@@ -72,16 +85,27 @@ Expected<void> TunnelLifecycle::move_to_initial_nodes(const TunnelIds& ids) {
   });
 }
 
-Expected<void> TunnelLifecycle::restart_peers(const TunnelIds& ids) {
+Expected<void> TunnelLifecycle::restart_peers(const TunnelIds& ids,
+                                              std::optional<std::uint32_t> handshakes_per_second) {
   const TimePoint start_time = Clock::now();
-  RETURN_IF_ERROR(run_handshakes(ids, &peer::SimulatedTunnel::restart_peer));
-  record_setups(ids, Clock::now() - start_time);
+  RETURN_IF_ERROR(run_handshakes(ids, &peer::SimulatedTunnel::restart_peer, handshakes_per_second));
+  const Duration elapsed_time = Clock::now() - start_time;
+  record_setups(ids, elapsed_time);
+  context_.record.access_value([&](RunRecord& record) {
+    record.reconnections.count += ids.size();
+    record.reconnections.time += elapsed_time;
+  });
   return {};
 }
 
 Expected<void> TunnelLifecycle::delete_tunnels(const TunnelIds& ids) {
   return run_in_parallel(context_.stop_token, ids.size(), [&](std::size_t index) {
-    credentials_.access_value([&](auto& entries) { entries.erase(ids[index]); });
+    const checker::Commitment& commitment = context_.plan.tunnels[ids[index]].config.commitment;
+    configured_.access_value([&](ConfiguredTunnels& configured) {
+      if (configured.credentials.erase(ids[index]) == 0) return;
+      configured.total_commitment.bits_per_second -= commitment.bits_per_second;
+      configured.total_commitment.packets_per_second -= commitment.packets_per_second;
+    });
     return context_.api.delete_tunnel(ids[index]);
   });
 }
@@ -92,7 +116,7 @@ Expected<void> TunnelLifecycle::delete_all_resources() {
   RETURN_IF_ERROR(run_in_parallel({}, plan.tunnels.size(), [&](std::size_t index) {
     const TunnelId id = plan.tunnels[index].config.id;
     // Before the deletion, or a peer that connects meanwhile would get AUTHENTICATION_FAILED.
-    if (credentials_.access_value([id](auto& entries) { return entries.contains(id); })) {
+    if (is_configured(id)) {
       context_.generator.apply_command({&id, 1}, &peer::SimulatedTunnel::close_tunnel);
     }
     return api->delete_tunnel(id);
@@ -103,21 +127,38 @@ Expected<void> TunnelLifecycle::delete_all_resources() {
 }
 
 Expected<void> TunnelLifecycle::run_handshakes(std::span<const TunnelId> ids,
-                                               const peer::TunnelCommand& start_handshake) {
+                                               const peer::TunnelCommand& start_handshake,
+                                               std::optional<std::uint32_t> handshakes_per_second) {
+  const std::size_t total_count = ids.size();
   const std::size_t concurrency =
-      std::max(min_handshake_concurrency, ids.size() / handshake_concurrency_divisor);
+      std::max(min_handshake_concurrency, total_count / handshake_concurrency_divisor);
   TunnelIds connecting_ids;
-  TimePoint deadline = Clock::now() + handshake_timeout;
+  const TimePoint start_time = Clock::now();
+  const auto count_due_handshakes = [&]() -> std::size_t {
+    if (!handshakes_per_second) return concurrency - connecting_ids.size();
+    return (Clock::now() - start_time) * *handshakes_per_second / 1s + 1 -
+           (total_count - ids.size());
+  };
+  TimePoint deadline = start_time + handshake_timeout;
+  TimePoint print_time = start_time + handshake_print_interval;
   while (!ids.empty() || !connecting_ids.empty()) {
-    const auto new_ids = take_first(ids, concurrency - connecting_ids.size());
+    const auto new_ids = take_first(ids, count_due_handshakes());
     context_.generator.apply_command(new_ids, start_handshake);
     connecting_ids.insert(connecting_ids.end(), new_ids.begin(), new_ids.end());
-    RETURN_IF_ERROR(sleep_until(context_.stop_token, Clock::now() + handshake_poll_interval));
+    const Duration poll_interval = std::max(min_handshake_poll_interval,
+                                            std::ssize(connecting_ids) * poll_delay_per_handshake);
+    RETURN_IF_ERROR(sleep_until(context_.stop_token, Clock::now() + poll_interval));
 
     const std::size_t previous_count = connecting_ids.size();
     connecting_ids =
         context_.generator.filter_tunnels(connecting_ids, &peer::SimulatedTunnel::is_connecting);
-    if (connecting_ids.size() < previous_count) {
+    if (Clock::now() >= print_time) {
+      print_progress("{} of {} handshakes have ended after {:.0f} s",
+                     total_count - ids.size() - connecting_ids.size(), total_count,
+                     to_seconds(Clock::now() - start_time));
+      print_time += handshake_print_interval;
+    }
+    if (connecting_ids.size() < previous_count || connecting_ids.empty()) {
       deadline = Clock::now() + handshake_timeout;
     } else if (Clock::now() > deadline) {
       return make_error(ErrorCode::unavailable,
@@ -138,25 +179,47 @@ void TunnelLifecycle::record_setups(const TunnelIds& ids, Duration elapsed_time)
     }
     record.tunnel_count = acknowledged_tunnels_.size();
     record.tenant_count = acknowledged_tenants_.size();
-    record.setup_count += ids.size();
-    record.setup_time += elapsed_time;
+    record.setups.count += ids.size();
+    record.setups.time += elapsed_time;
   });
 }
 
-checker::Commitment TunnelLifecycle::sum_commitments() {
-  return credentials_.access_value([this](const auto& entries) {
-    checker::Commitment total;
-    for (const auto& [id, credentials] : entries) {
-      const checker::Commitment& commitment = context_.plan.tunnels[id].config.commitment;
-      total.bits_per_second += commitment.bits_per_second;
-      total.packets_per_second += commitment.packets_per_second;
-    }
-    return total;
+// A delay counts from the planned start, so it includes any time for which the generator was late.
+void TunnelLifecycle::record_sign_ins(const TunnelIds& ids, TimePoint start_time,
+                                      std::uint32_t handshakes_per_second) {
+  std::vector<TimePoint> end_times(context_.plan.tunnels.size());
+  context_.generator.apply_command(ids, [&](peer::SimulatedTunnel& tunnel, TimePoint time) {
+    end_times[tunnel.get_id()] = std::min(time, tunnel.get_handshake_end_time());
   });
+  context_.record.access_value([&](RunRecord& record) {
+    TimePoint last_end_time = start_time;
+    for (std::int64_t index = 0; index < std::ssize(ids); ++index) {
+      const TimePoint end_time = end_times[ids[index]];
+      const Duration delay = end_time - start_time - index * Duration(1s) / handshakes_per_second;
+      record.sign_in_delays.add_long_sample(delay);
+      last_end_time = std::max(last_end_time, end_time);
+    }
+    record.sign_ins.count += ids.size();
+    record.sign_ins.time += last_end_time - start_time;
+  });
+}
+
+bool TunnelLifecycle::is_configured(TunnelId id) {
+  return configured_.access_value(
+      [id](const ConfiguredTunnels& configured) { return configured.credentials.contains(id); });
+}
+
+checker::Commitment TunnelLifecycle::sum_commitments() {
+  return configured_.access_value(
+      [](const ConfiguredTunnels& configured) { return configured.total_commitment; });
 }
 
 Expected<void> apply_paced_command(const RunContext& context, std::span<const TunnelId> ids,
                                    const peer::TunnelCommand& command) {
+  const std::size_t tunnels_per_pacing_interval =
+      std::max(min_tunnels_per_pacing_interval,
+               context.plan.tunnels.size() /
+                   static_cast<std::size_t>(max_pacing_duration / pacing_interval));
   for (TimePoint time = Clock::now(); !ids.empty(); time += pacing_interval) {
     RETURN_IF_ERROR(sleep_until(context.stop_token, time));
     context.generator.apply_command(take_first(ids, tunnels_per_pacing_interval), command);

@@ -15,11 +15,13 @@ class TunnelLifecycle {
   [[nodiscard]] Expected<void> create_tenants_and_networks();
 
   // Creates the tunnels that the gateway does not have, and connects those that it admits. Returns
-  // them when all are acknowledged.
-  [[nodiscard]] Expected<TunnelIds> open_tunnels(const TunnelIds& ids);
+  // them when all are acknowledged. See scenario::OpenTunnels for handshakes_per_second.
+  [[nodiscard]] Expected<TunnelIds> open_tunnels(
+      const TunnelIds& ids, std::optional<std::uint32_t> handshakes_per_second = std::nullopt);
   // Moves the tunnels whose group names a node.
   [[nodiscard]] Expected<void> move_to_initial_nodes(const TunnelIds& ids);
-  [[nodiscard]] Expected<void> restart_peers(const TunnelIds& ids);
+  [[nodiscard]] Expected<void> restart_peers(const TunnelIds& ids,
+                                             std::optional<std::uint32_t> handshakes_per_second);
   [[nodiscard]] Expected<void> delete_tunnels(const TunnelIds& ids);
 
   // Sums over the tunnels that the gateway has admitted.
@@ -29,13 +31,23 @@ class TunnelLifecycle {
   [[nodiscard]] Expected<void> delete_all_resources();
 
  private:
-  // Applies start_handshake to each tunnel, with a bounded number of handshakes in progress.
+  struct ConfiguredTunnels {
+    std::map<TunnelId, peer::Credentials> credentials;
+    checker::Commitment total_commitment;
+  };
+
+  // Applies start_handshake to each tunnel at handshakes_per_second, or else with a bounded number
+  // of handshakes in progress.
   [[nodiscard]] Expected<void> run_handshakes(std::span<const TunnelId> ids,
-                                              const peer::TunnelCommand& start_handshake);
+                                              const peer::TunnelCommand& start_handshake,
+                                              std::optional<std::uint32_t> handshakes_per_second);
   void record_setups(const TunnelIds& ids, Duration elapsed_time);
+  void record_sign_ins(const TunnelIds& ids, TimePoint start_time,
+                       std::uint32_t handshakes_per_second);
+  [[nodiscard]] bool is_configured(TunnelId id);
 
   const RunContext& context_;
-  Synchronized<std::map<TunnelId, peer::Credentials>> credentials_;  // Of the configured tunnels.
+  Synchronized<ConfiguredTunnels> configured_;
   // Guarded by the mutex of context_.record.
   std::set<TunnelId> acknowledged_tunnels_;
   std::set<std::size_t> acknowledged_tenants_;

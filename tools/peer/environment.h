@@ -24,6 +24,9 @@ struct GeneratorStatistics {
   std::uint64_t window_rejection_count = 0;
   std::uint64_t uninstalled_spi_count = 0;
   std::uint64_t unmapped_port_count = 0;
+  std::uint64_t bgp_reset_count = 0;
+  std::uint64_t route_change_count = 0;
+  checker::DelayHistogram route_change_delays;  // Until the gateway's acknowledgement.
 
   void merge(const GeneratorStatistics& other) {
     planned_packet_count += other.planned_packet_count;
@@ -34,6 +37,9 @@ struct GeneratorStatistics {
     window_rejection_count += other.window_rejection_count;
     uninstalled_spi_count += other.uninstalled_spi_count;
     unmapped_port_count += other.unmapped_port_count;
+    bgp_reset_count += other.bgp_reset_count;
+    route_change_count += other.route_change_count;
+    route_change_delays.merge(other.route_change_delays);
   }
 };
 

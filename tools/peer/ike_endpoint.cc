@@ -34,6 +34,9 @@ ike::Policy make_policy(const TunnelConfig& config) {
       .child_lifetime = starts_rekeys ? std::optional(profile.lifetimes.child) : std::nullopt,
       .ike_lifetime = starts_rekeys ? std::optional(profile.lifetimes.ike) : std::nullopt,
       .liveness_interval = profile.liveness_interval};
+  if (config.kind == DeviceKind::bgp_router) {
+    policy.local_prefixes = policy.remote_prefixes = {IpPrefix()};
+  }
   if (profile.kem != ike::Kem::none) policy.esp.kems = {profile.kem, ike::Kem::none};
   if (profile.retransmission == Retransmission::strongswan) {
     policy.retransmission_timeout = 4s;
@@ -61,7 +64,13 @@ void IkeEndpoint::connect_to_gateway(TimePoint time, const Credentials& credenti
                                      std::uint16_t local_port) {
   if (state_ != State::closed) return;
   policy_.remote_id = make_fqdn_identity(credentials.gateway_id);
-  policy_.psk = copy_to_secret(as_byte_span(credentials.psk));
+  if (config_.kind == DeviceKind::laptop) {
+    authenticator_ = std::make_unique<PasswordAuthenticator>(config_.peer_id, credentials.psk,
+                                                             environment_.key_random);
+    policy_.authenticator = authenticator_.get();
+  } else {
+    policy_.psk = copy_to_secret(as_byte_span(credentials.psk));
+  }
   // Behind a NAT, the device knows only an address on its own network.
   const Endpoint local{
       config_.profile.is_behind_nat ? config_.peer_prefix.address : config_.peer_address,
@@ -123,6 +132,12 @@ void IkeEndpoint::start_handshake(TimePoint time) {
                           .count = spis_per_handshake};
   reconnect_time_ = TimePoint::max();
   ike_expiry_time_ = TimePoint::max();
+  handshake_start_time_ = time;
+  handshake_end_time_ = TimePoint::max();
+  has_first_child_ = true;
+  assigned_address_.reset();
+  if (authenticator_) policy_.local_prefixes = {IpPrefix()};  // The gateway narrows it.
+  checker_.record_handshake();
   session_ = {};
   esp_.install_children({});
   apply_effects(time, session_.start_handshake(make_context(time), ike_path_, nat_t_path_));
@@ -172,6 +187,12 @@ void IkeEndpoint::handle_event(TimePoint time, const ike::Event& event) {
   switch (event.kind) {
     case ike::EventKind::ike_sa_established:
       ike_creation_time_ = creation_request_time_;
+      handshake_end_time_ = time;
+      if (authenticator_) {
+        assigned_address_ = authenticator_->get_assigned_address();
+        policy_.local_prefixes = {{*assigned_address_, 32}};
+        checker_.set_peer_host(*assigned_address_);
+      }
       break;
     case ike::EventKind::child_created:
       child_creation_time_ = event.initiator == ike::Side::local ? creation_request_time_ : time;
@@ -202,7 +223,11 @@ void IkeEndpoint::record_rekey(TimePoint time, const ike::Event& event) {
       .lifetime = is_child ? lifetimes.child : lifetimes.ike,
       .sequence_space_used = is_child ? esp_.get_sequence_space_used() : 0};
   // The peer starts a rekey only when its profile or an event says so.
-  checker_.record_negotiation({.is_scripted = is_local, .replaced_sa = replaced_sa}, time);
+  checker::Negotiation negotiation{.is_scripted = is_local, .replaced_sa = replaced_sa};
+  if (is_child && std::exchange(has_first_child_, false) && authenticator_) {
+    negotiation.sign_in_period = {handshake_start_time_, handshake_end_time_};
+  }
+  checker_.record_negotiation(negotiation, time);
   creation_time = is_local ? creation_request_time_ : time;
 }
 

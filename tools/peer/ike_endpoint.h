@@ -5,6 +5,7 @@
 #include "control_plane/ike/session.h"
 #include "peer/environment.h"
 #include "peer/esp_endpoint.h"
+#include "peer/password_authenticator.h"
 #include "peer/tunnel_config.h"
 
 namespace ipsecgw::peer {
@@ -41,6 +42,12 @@ class IkeEndpoint {
   // Whether the gateway acknowledged the tunnel's setup, and therefore has to carry its traffic.
   [[nodiscard]] bool is_acknowledged() const { return state_ >= State::established; }
   [[nodiscard]] bool is_connecting() const { return state_ == State::connecting; }
+  // Returns a laptop's address while it has a session.
+  [[nodiscard]] const std::optional<IpAddress>& get_assigned_address() const {
+    return assigned_address_;
+  }
+  // Returns when the latest handshake ended, or TimePoint::max() while one is in progress.
+  [[nodiscard]] TimePoint get_handshake_end_time() const { return handshake_end_time_; }
 
  private:
   enum class State { closed, connecting, established, reconnecting };
@@ -68,6 +75,11 @@ class IkeEndpoint {
   ike::Path nat_t_path_;
   ike::Session session_;
   unsigned handshake_count_ = 0;
+  TimePoint handshake_start_time_;
+  TimePoint handshake_end_time_ = TimePoint::max();
+  std::unique_ptr<PasswordAuthenticator> authenticator_;  // Only for a laptop.
+  std::optional<IpAddress> assigned_address_;
+  bool has_first_child_ = false;  // No child has been rekeyed since the handshake.
 
   // The age of an SA counts from the first transmission of the request that created it, because the
   // gateway may have created it then, however many responses the WAN lost.

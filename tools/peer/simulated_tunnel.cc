@@ -34,13 +34,16 @@ SimulatedTunnel::SimulatedTunnel(TunnelConfig config, const TunnelPorts& ports,
       sources_{TrafficSource(config_.shape), TrafficSource(config_.shape)},
       forgery_output_(*ports.peer.front().output),
       checker_({config_.id, environment.salt, get_host_address(config_.peer_prefix),
-                get_host_address(config_.network.prefix),
+                config_.get_tenant_host_address(),
                 /*is_single_flow=*/config_.shape.max_run_length > 1},
                config_.commitment, environment.findings),
       wan_(config_, ports.peer, environment.engine,
            [this](TimePoint time, const WanArrival& arrival) { handle_arrival(time, arrival); }),
       esp_(config_.profile.replay_window, checker_),
       ike_(config_, environment, esp_, checker_),
+      bgp_(config_.kind == DeviceKind::bgp_router
+               ? std::make_unique<BgpRouter>(config_, environment)
+               : nullptr),
       capture_(config_.captures_packets ? std::make_unique<PacketCapture>() : nullptr) {
   if (config_.tenant_commitment)
     checker_.join_tenant(config_.tenant_id, *config_.tenant_commitment);
@@ -69,6 +72,12 @@ void SimulatedTunnel::rekey_child_sa(TimePoint time) {
 void SimulatedTunnel::rekey_ike_sa(TimePoint time) {
   ike_.rekey_ike_sa(time);
   finish_ike_step(time);
+}
+
+void SimulatedTunnel::replace_route(TimePoint time) {
+  if (!bgp_) return;
+  bgp_->replace_route(time);
+  run_bgp_step(time);
 }
 
 void SimulatedTunnel::rebind_nat(TimePoint time) {
@@ -100,6 +109,12 @@ void SimulatedTunnel::schedule_probes(TimePoint first_time, TimePoint proof_time
   if (!is_acknowledged_) return;
   next_probe_time_ = std::min(next_probe_time_, first_time);
   probe_proof_time_ = std::max(probe_proof_time_, proof_time);
+}
+
+void SimulatedTunnel::send_one_probe(TimePoint time) {
+  for (const Direction direction : checker::all_directions) {
+    send_packet(time, direction, checker::min_test_packet_size);
+  }
 }
 
 void SimulatedTunnel::replay_packets() {
@@ -154,6 +169,7 @@ void SimulatedTunnel::handle_timeout(TimePoint time) {
     ike_.handle_timeout(time);
     finish_ike_step(time);
   }
+  if (get_bgp_deadline() <= time) run_bgp_step(time);
   for (const Direction direction : checker::all_directions) send_arrival(time, direction);
   if (next_probe_time_ <= time) send_probes(time);
   if (forgery_source_.get_next_arrival_time() > time) return;
@@ -166,7 +182,11 @@ TimePoint SimulatedTunnel::get_next_deadline() const {
   return std::min({sources_.inbound.get_next_arrival_time(),
                    sources_.outbound.get_next_arrival_time(),
                    forgery_source_.get_next_arrival_time(), next_probe_time_,
-                   wan_.get_next_deadline(), ike_.get_next_deadline()});
+                   wan_.get_next_deadline(), ike_.get_next_deadline(), get_bgp_deadline()});
+}
+
+TimePoint SimulatedTunnel::get_bgp_deadline() const {
+  return bgp_ && ike_.is_acknowledged() ? bgp_->get_deadline() : TimePoint::max();
 }
 
 void SimulatedTunnel::finish_ike_step(TimePoint time) {
@@ -177,9 +197,38 @@ void SimulatedTunnel::finish_ike_step(TimePoint time) {
             .payload;
     std::ranges::copy(datagram.payload, std::fill_n(payload.begin(), marker_size, 0));
   }
-  if (is_acknowledged_ == ike_.is_acknowledged()) return;
+  if (const auto& address = ike_.get_assigned_address()) config_.peer_prefix = {*address, 32};
+  if (bgp_ && !ike_.is_acknowledged()) {
+    bgp_->restart_speaker();
+    cancel_probes();
+  }
+  update_acknowledgement(time);
+  if (get_bgp_deadline() <= time) run_bgp_step(time);
+}
 
-  is_acknowledged_ = ike_.is_acknowledged();
+void SimulatedTunnel::run_bgp_step(TimePoint time) {
+  if (!ike_.is_acknowledged()) return;
+  for (const Bytes& packet : bgp_->poll_packets(time)) {
+    EspEndpoint::ChildSa* const child = esp_.get_sending_child();
+    if (child == nullptr) break;
+    const esp::Transform& transform = child->send_transform;
+    const std::size_t size = transform.get_packet_size(packet.size());
+    const std::uint64_t sequence_number = ++child->sent_count;
+    transform.encrypt_packet(sequence_number, /*iv=*/sequence_number, packet,
+                             wan_.reserve_datagram(time, environment_.gateway.nat_t, size).payload);
+  }
+  if (!is_acknowledged_ && !is_probing() && bgp_->get_convergence_time()) {
+    next_probe_time_ = probe_proof_time_ = time;
+  }
+}
+
+void SimulatedTunnel::update_acknowledgement(TimePoint time) {
+  const bool has_routes =
+      !bgp_ || is_acknowledged_ ||
+      !checker_.find_silent_direction(bgp_->get_convergence_time().value_or(TimePoint::max()));
+  if (is_acknowledged_ == (ike_.is_acknowledged() && has_routes)) return;
+
+  is_acknowledged_ = !is_acknowledged_;
   restart_sources(time);
   if (is_acknowledged_) {
     schedule_probes(time, time);
@@ -226,18 +275,27 @@ void SimulatedTunnel::send_arrival(TimePoint time, Direction direction) {
 void SimulatedTunnel::send_probes(TimePoint time) {
   if (!checker_.find_silent_direction(probe_proof_time_)) {
     cancel_probes();
+    if (bgp_) update_acknowledgement(time);
     return;
   }
-  for (const Direction direction : checker::all_directions) {
-    send_packet(time, direction, checker::min_test_packet_size);
-  }
+  send_one_probe(time);
+  if (!is_acknowledged_) checker_.exempt_packets_since(time);  // They wait for the BGP routes.
   // Keeping the phase keeps the probes of different tunnels spread out after a stall.
   next_probe_time_ =
       time + checker::probe_interval - (time - next_probe_time_) % checker::probe_interval;
 }
 
 void SimulatedTunnel::send_packet(TimePoint time, Direction direction, std::size_t size) {
-  if (direction == Direction::inbound) {
+  // The address that a laptop has lost may be another's by now.
+  const bool is_undeliverable =
+      direction == Direction::inbound
+          ? esp_.get_sending_child() == nullptr
+          : config_.kind == DeviceKind::laptop && !ike_.get_assigned_address();
+  if (is_undeliverable) {
+    // The gateway ended a tunnel that it had acknowledged, so the packet counts as lost.
+    Bytes packet(size);
+    checker_.offer_packet(direction, time, 0s, packet);
+  } else if (direction == Direction::inbound) {
     send_esp_packet(time, size);
   } else {
     send_vxlan_packet(time, size);
@@ -246,12 +304,6 @@ void SimulatedTunnel::send_packet(TimePoint time, Direction direction, std::size
 
 void SimulatedTunnel::send_esp_packet(TimePoint time, std::size_t size) {
   EspEndpoint::ChildSa* const child = esp_.get_sending_child();
-  if (child == nullptr) {
-    // The gateway ended a tunnel that it had acknowledged, so the packet counts as lost.
-    Bytes packet(size);
-    checker_.offer_packet(Direction::inbound, time, 0s, packet);
-    return;
-  }
   const esp::Transform& transform = child->send_transform;
   const auto [payload, outcome] =
       wan_.reserve_datagram(time, environment_.gateway.nat_t, transform.get_packet_size(size));
@@ -293,7 +345,7 @@ void SimulatedTunnel::handle_arrival(TimePoint time, const WanArrival& arrival) 
   const bool is_nat_t_port = arrival.source == environment_.gateway.nat_t;
   if (arrival.payload.size() < esp::Header::size) return;  // A NAT keepalive.
   if (is_nat_t_port && read_big_endian<Spi>(arrival.payload.data()) != 0) {
-    handle_esp_packet(arrival);
+    handle_esp_packet(time, arrival);
   } else if (!arrival.outcome.is_lost && arrival.is_port_mapped) {
     const ByteSpan message = arrival.payload.subspan(is_nat_t_port ? non_esp_marker_size : 0);
     ike_.handle_message(time, is_nat_t_port, message);
@@ -302,7 +354,7 @@ void SimulatedTunnel::handle_arrival(TimePoint time, const WanArrival& arrival) 
   }
 }
 
-void SimulatedTunnel::handle_esp_packet(const WanArrival& arrival) {
+void SimulatedTunnel::handle_esp_packet(TimePoint current_time, const WanArrival& arrival) {
   const TimePoint time = arrival.gateway_exit_time;
   const esp::Header header = esp::parse_header(arrival.payload).value();
   const checker::Incident incident{time, config_.id, Direction::outbound};
@@ -331,6 +383,14 @@ void SimulatedTunnel::handle_esp_packet(const WanArrival& arrival) {
   checker_.record_esp_packet(child->receive_key_id, sequence_number, iv, time);
   child->last_received_number = sequence_number;
   if (!packet) return;
+  if (bgp_ && bgp_->is_addressed(packet->bytes)) {
+    if (!arrival.outcome.is_lost && arrival.is_port_mapped && child->is_installed &&
+        child->replay_filter.accept_number(sequence_number)) {
+      bgp_->handle_packet(current_time, packet->bytes);
+      run_bgp_step(current_time);
+    }
+    return;
+  }
   if (expects_flood_ && is_flood_packet(packet->bytes)) {
     if (child->replay_filter.accept_number(sequence_number))
       ++environment_.statistics.delivered_flood_count;

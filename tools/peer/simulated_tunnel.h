@@ -1,6 +1,7 @@
 #pragma once
 
 #include "checker/tunnel_checker.h"
+#include "peer/bgp_router.h"
 #include "peer/ike_endpoint.h"
 #include "peer/packet_capture.h"
 #include "peer/wan_link.h"
@@ -30,7 +31,7 @@ class SimulatedTunnel {
   SimulatedTunnel(const SimulatedTunnel&) = delete;
 
   // Traffic flows only from the gateway's acknowledgement, when it is probed at once, until
-  // close_tunnel() or restart_peer().
+  // close_tunnel() or restart_peer(). With BGP, that is when its routes first carry a probe.
   void open_tunnel(TimePoint time, const Credentials& credentials);
   // Replaces open_tunnel() for a gateway that has no IKE.
   void install_static_child(const proto::ChildSaParameters& child) {
@@ -41,6 +42,8 @@ class SimulatedTunnel {
   void restart_peer(TimePoint time);
   void rekey_child_sa(TimePoint time);
   void rekey_ike_sa(TimePoint time);
+  // See BgpRouter::replace_route(). It ignores a tunnel without BGP.
+  void replace_route(TimePoint time);
   // Changes the port that the gateway sees. The tunnel must resume as after a fault.
   void rebind_nat(TimePoint time);
   // Skips the sending child's numbers below next_number, but none at which it must rekey.
@@ -53,6 +56,8 @@ class SimulatedTunnel {
   // delivered a packet that was sent at or after proof_time.
   void schedule_probes(TimePoint first_time, TimePoint proof_time);
   void cancel_probes() { next_probe_time_ = TimePoint::max(); }
+  // Sends one packet each way.
+  void send_one_probe(TimePoint time);
   // Sends the captured packets again, some of them from another port.
   void replay_packets();
   // From now on sends ESP with a valid SPI, a fresh sequence number and an invalid ICV, at factor
@@ -81,7 +86,12 @@ class SimulatedTunnel {
 
   [[nodiscard]] TunnelId get_id() const { return config_.id; }
   [[nodiscard]] bool is_acknowledged() const { return is_acknowledged_; }
-  [[nodiscard]] bool is_connecting() const { return ike_.is_connecting(); }
+  [[nodiscard]] bool is_connecting() const {
+    return ike_.is_connecting() || ike_.is_acknowledged() != is_acknowledged_;
+  }
+  // Returns null without BGP.
+  [[nodiscard]] const BgpRouter* get_bgp_router() const { return bgp_.get(); }
+  [[nodiscard]] TimePoint get_handshake_end_time() const { return ike_.get_handshake_end_time(); }
   [[nodiscard]] bool is_probing() const { return next_probe_time_ != TimePoint::max(); }
   // Returns null if no child can send.
   [[nodiscard]] const EspEndpoint::ChildSa* get_sending_child() { return esp_.get_sending_child(); }
@@ -90,6 +100,9 @@ class SimulatedTunnel {
 
  private:
   void finish_ike_step(TimePoint time);
+  [[nodiscard]] TimePoint get_bgp_deadline() const;
+  void run_bgp_step(TimePoint time);
+  void update_acknowledgement(TimePoint time);
   void restart_sources(TimePoint time);
   void skip_arrivals(TrafficSource& source, TimePoint end_time);
   void send_arrival(TimePoint time, Direction direction);
@@ -99,7 +112,7 @@ class SimulatedTunnel {
   void send_esp_packet(TimePoint time, std::size_t size);
   void send_vxlan_packet(TimePoint time, std::size_t size);
   void handle_arrival(TimePoint time, const WanArrival& arrival);
-  void handle_esp_packet(const WanArrival& arrival);
+  void handle_esp_packet(TimePoint current_time, const WanArrival& arrival);
   void filter_packet(const WanArrival& arrival, EspEndpoint::ChildSa& child,
                      std::uint64_t sequence_number, std::uint64_t index);
 
@@ -119,6 +132,7 @@ class SimulatedTunnel {
   WanLink wan_;
   EspEndpoint esp_;
   IkeEndpoint ike_;
+  std::unique_ptr<BgpRouter> bgp_;
   std::unique_ptr<PacketCapture> capture_;  // Null unless config_.captures_packets.
 };
 

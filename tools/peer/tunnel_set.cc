@@ -42,7 +42,7 @@ void TunnelSet::handle_vtep_datagram(TimePoint arrival_time, const ReceivedDatag
   const std::optional<checker::PacketLabel> label = checker::read_packet_label(packet);
   const auto found = label ? entries_by_id_.find(label->tunnel) : entries_by_id_.end();
   if (found == entries_by_id_.end()) {
-    // All tunnels of a network are in one set, so this is not the packet's network.
+    // All tunnels of a VTEP are in one set, so this is not the packet's VTEP.
     environment_.findings.misdeliveries.add_incident({arrival_time, label ? label->tunnel : 0});
     return;
   }

@@ -21,6 +21,12 @@ int main(int argc, char** argv) {
   add_duration("--days", options.duration, 24h, "Default: 7")->check(CLI::Range(1, 28));
   add_duration("--step-minutes", options.step, 1min, "Between load summaries (default: 5)")
       ->check(CLI::Range(1, 60));
+  add_duration("--ramp-step-seconds", options.ramp_step, 1s, "The same, while the load rises")
+      ->check(CLI::Range(1, 3600));
+  add_duration("--ramp-minutes", options.ramps.duration, 1min, "All tunnels rise in this time")
+      ->check(CLI::Range(1, 300));
+  app.add_flag("--random-ramps", options.ramps.is_random,
+               "The seed draws each morning's start, duration, shape and height");
   add_duration("--surge-hour", options.surge_time, 1h, "When all tunnels send their commitment")
       ->check(CLI::Range(0, 28 * 24));
   app.add_option("--committed-share", options.committed_share, "Of the peak load (default: 0.2)")
@@ -28,6 +34,7 @@ int main(int argc, char** argv) {
   app.add_option("--placement", pool_arguments["placement"], "As in a controller's pool settings");
   app.add_option("--target-utilization", pool_arguments["target_utilization"], "The same");
   app.add_option("--overcommit", pool_arguments["overcommit"], "The same");
+  app.add_option("--forecast-horizon", pool_arguments["forecast_horizon"], "The same");
   app.add_option("--seed", options.seed, "Of the traffic (default: 1)");
   app.add_option("--plot", plot_path, "SVG file to write");
   CLI11_PARSE(app, argc, argv);

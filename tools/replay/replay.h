@@ -1,5 +1,6 @@
 // Runs WeekTraffic through the production scheduler on virtual time. The store, the shards, the
-// nodes and the provisioner are simulated, and there are no packets.
+// nodes and the provisioner are simulated, and there are no packets. Another controller becomes the
+// scheduler each midnight.
 #pragma once
 
 #include <map>
@@ -7,15 +8,18 @@
 #include <vector>
 
 #include "control_plane/placement/pool_options.h"
+#include "replay/daily_profile.h"
 
 namespace ipsecgw::replay {
 
 struct ReplayOptions {
   std::size_t tunnel_count = 60'000;
   Duration duration = 7 * 24h;
-  Duration step = 5min;  // Between load summaries.
+  Duration step = 5min;       // Between load summaries.
+  Duration ramp_step = 5min;  // Replaces a longer step while the load rises in the morning.
   Duration start_delay = 3min;
   double committed_share = 0.2;  // Of the peak load.
+  RampOptions ramps;
   // For half an hour from this time, every tunnel sends at least its commitment.
   std::optional<Duration> surge_time;
   PoolOptions pool;  // The replay sets max_node_count and evaluation_interval.
@@ -24,6 +28,7 @@ struct ReplayOptions {
 
 struct Sample {
   Duration time{};
+  Duration duration{};
   double load = 0;                      // In nodes.
   double excess_load = 0;               // The part above the capacity of its worker.
   double committed_delivery_ratio = 1;  // On the worst worker.

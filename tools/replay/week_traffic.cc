@@ -1,7 +1,6 @@
 #include "replay/week_traffic.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <utility>
 
@@ -9,8 +8,6 @@ namespace ipsecgw::replay {
 namespace {
 
 constexpr double peak_load_per_tunnel = 333.0 / 60'000;
-constexpr double night_level = 0.2;
-constexpr std::array day_levels{1.0, 0.85, 0.85, 0.85, 0.75, 0.35, 0.3};
 constexpr double size_sigma = 1.5;
 constexpr double max_size = 30;  // In multiples of the mean. That is a third of a node.
 constexpr double deviation_sigma = 0.25;
@@ -18,21 +15,11 @@ constexpr Duration deviation_correlation_time = 1h;
 constexpr double sale_rate = 4000.0 / 750 / 900;
 constexpr double sale_start_hour = 5 * 24 + 10;
 
-// Rises from 0 to 1 in rise_hours after start, and falls to 0 in fall_hours before end.
-double get_trapezoid(double hour, double start, double rise_hours, double fall_hours, double end) {
-  return std::clamp(std::min((hour - start) / rise_hours, (end - hour) / fall_hours), 0.0, 1.0);
-}
-
-double get_level(double week_hour) {
-  const auto day = static_cast<std::size_t>(std::max(week_hour, 0.0) / 24);
-  const double activity = get_trapezoid(week_hour - 24 * static_cast<double>(day), 6, 3, 6, 21);
-  return std::lerp(night_level, day_levels[day % day_levels.size()], activity);
-}
-
 }  // namespace
 
-WeekTraffic::WeekTraffic(std::size_t tunnel_count, double committed_share, std::uint64_t seed)
-    : engine_(seed), tunnels_(tunnel_count) {
+WeekTraffic::WeekTraffic(std::size_t tunnel_count, double committed_share, const RampOptions& ramps,
+                         std::uint64_t seed)
+    : engine_(seed), profile_(ramps, seed), tunnels_(tunnel_count) {
   std::lognormal_distribution<double> sample_size(-size_sigma * size_sigma / 2, size_sigma);
   double total_size = 0;
   double active_size = 0;
@@ -40,6 +27,7 @@ WeekTraffic::WeekTraffic(std::size_t tunnel_count, double committed_share, std::
     tunnel.commitment = std::min(sample_size(engine_), max_size);
     tunnel.peak_rate = engine_() % 2 == 0 ? tunnel.commitment : 0;
     tunnel.offset_hours = std::uniform_real_distribution(-1.0, 1.0)(engine_);
+    if (!ramps.is_staggered()) tunnel.offset_hours = 0;
     total_size += tunnel.commitment;
     active_size += tunnel.peak_rate;
   }
@@ -69,7 +57,7 @@ std::vector<double> WeekTraffic::sample_rates(Duration time) {
     Tunnel& tunnel = tunnels_[number];
     if (tunnel.peak_rate == 0) continue;
     tunnel.deviation = memory * tunnel.deviation + sample_innovation(engine_);
-    rates[number] += tunnel.peak_rate * get_level(hour + tunnel.offset_hours) *
+    rates[number] += tunnel.peak_rate * profile_.get_level(hour + tunnel.offset_hours) *
                      std::max(1 + tunnel.deviation, 0.0);
   }
   return rates;

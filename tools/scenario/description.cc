@@ -27,7 +27,8 @@ std::string describe_event(const Event& event, const std::vector<Event>& events)
   }
   if (event.repeat_interval > 0s) text += ", every " + format_duration(event.repeat_interval);
   if (event.repeat_count > 1U) text += fmt::format(", {} times", *event.repeat_count);
-  return text + '\n';
+  if (event.ending_event_index) text += ", until " + events[*event.ending_event_index].name;
+  return text + (event.is_skipped ? ", skipped\n" : "\n");
 }
 
 }  // namespace

@@ -44,6 +44,9 @@ bool requires_local_cluster(const Event& event) {
          std::holds_alternative<ExpectWitnesses>(action) ||
          std::holds_alternative<ExpectRefusal>(action) ||
          std::holds_alternative<ExpectConvergence>(action) ||
+         std::holds_alternative<CrashCluster>(action) ||
+         std::holds_alternative<MeasureStoreWrites>(action) ||
+         std::holds_alternative<MeasureControllers>(action) ||
          std::holds_alternative<InjectFault>(action) || std::holds_alternative<RunChaos>(action);
 }
 

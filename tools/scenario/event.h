@@ -14,8 +14,8 @@ namespace ipsecgw::scenario {
 
 // `previous` selects among the processes or tunnels that the triggering event affected. `leader`
 // is the scheduler's controller or the store's leader. `quorum` is a majority of the role's
-// processes.
-enum class Selection { random, busiest, previous, leader, all, quorum };
+// processes. `stopped` selects all of the role that an event has killed or paused.
+enum class Selection { random, busiest, previous, leader, all, quorum, stopped };
 
 struct TunnelSelector {
   std::optional<std::size_t> group_index;
@@ -27,7 +27,7 @@ struct ProcessSelector {
   std::optional<std::string> name;  // If set, role, selection and count do not apply.
   std::optional<ProcessRole> role = ProcessRole::node;  // nullopt: any.
   Selection selection = Selection::random;
-  std::optional<std::uint32_t> count;    // Default: one, or all with Selection::previous and all.
+  std::optional<std::uint32_t> count;    // Default: one, or all with previous, all and stopped.
   bool includes_failure_domain = false;  // Adds the processes that share one with those selected.
   std::optional<std::string> witnessed_node;  // If set, only its witnesses are candidates.
 };
@@ -42,6 +42,8 @@ struct ShuffleLoad {
 };
 struct OpenTunnels {
   TunnelSelector tunnels;
+  // Handshakes start at this rate, however many are in progress. Default: as fast as they end.
+  std::optional<std::uint32_t> handshakes_per_second;
 };
 struct CloseTunnels {
   TunnelSelector tunnels;
@@ -59,8 +61,12 @@ struct RekeyTunnels {
 };
 struct RestartPeers {
   TunnelSelector tunnels;
+  std::optional<std::uint32_t> handshakes_per_second;  // As for OpenTunnels.
 };
 struct RebindNats {
+  TunnelSelector tunnels;
+};
+struct ReplaceRoutes {
   TunnelSelector tunnels;
 };
 struct JumpSequenceNumbers {
@@ -92,12 +98,15 @@ struct AddNodes {
 struct DrainNodes {
   ProcessSelector processes;
   bool waits_for_completion = true;
+  Duration timeout = 60s;
 };
 struct UndrainNodes {
   ProcessSelector processes;
 };
 struct RestartProcesses {
   ProcessSelector processes;
+  bool waits_for_readiness = false;
+  std::optional<std::uint32_t> probed_tunnel_count;  // As for InjectFault.
 };
 struct ResumeProcesses {
   ProcessSelector processes;
@@ -164,6 +173,26 @@ struct ExpectRefusal {};
 // change may have been applied.
 struct ExpectConvergence {};
 
+// Kills every process, starts them again, and waits until every tunnel carries packets.
+struct CrashCluster {
+  Duration timeout = 5min;
+};
+// Creates a tunnel and deletes it.
+struct ChangeConfiguration {};
+// Measures the CPU time of the controllers' threads over duration, and then their memory.
+struct MeasureControllers {
+  Duration duration{};
+};
+// Reads every page of several filtered lists.
+struct MeasureLists {};
+
+// Counts the records that are written to the store during duration.
+struct MeasureStoreWrites {
+  Duration duration{};
+};
+// Waits until the API shows each BGP session as established, with exactly the device's routes.
+struct ExpectRoutes {};
+
 struct RunChaos {
   std::vector<InjectFault> faults;                // Each has a duration.
   std::optional<std::uint32_t> overlap_interval;  // One episode in this many has several faults.
@@ -176,7 +205,9 @@ using Action =
                  RestartPeers, RebindNats, JumpSequenceNumbers, ProbeTunnels, ReplayPackets,
                  ForgePackets, FloodTunnel, AddNodes, DrainNodes, UndrainNodes, RestartProcesses,
                  ResumeProcesses, ElectLeader, InjectFault, ExpectFault, RunChaos, MeasureRecovery,
-                 ExpectTraffic, ExpectFrontends, ExpectWitnesses, ExpectRefusal, ExpectConvergence>;
+                 ExpectTraffic, ExpectFrontends, ExpectWitnesses, ExpectRefusal, ExpectConvergence,
+                 CrashCluster, ChangeConfiguration, MeasureControllers, MeasureLists, ReplaceRoutes,
+                 MeasureStoreWrites, ExpectRoutes>;
 
 // A bound on one numeric field of the report.
 struct FigureBound {
@@ -197,7 +228,9 @@ struct Event {
   std::optional<std::uint32_t> repeat_count;  // nullopt: until the end of the scenario.
   Duration repeat_interval{};
   Action action;
-  std::optional<Duration> max_interruption;  // Of the faults of this name.
+  std::optional<Duration> max_interruption;       // Of the faults of this name.
+  std::optional<std::size_t> ending_event_index;  // It repeats until that event has finished.
+  bool is_skipped = false;  // It finishes at once when the event that it follows has.
 };
 
 // Whether the event has a fault that works only in a network namespace and with the process

@@ -1,5 +1,7 @@
 #include "scenario/event_reader.h"
 
+#include <map>
+
 #include "scenario/field_parsers.h"
 
 namespace ipsecgw::scenario {
@@ -53,7 +55,7 @@ struct ActionFields {
                              .includes_failure_domain = read_flag("whole_domain")};
     if (selector.name) return selector;
     selector.selection =
-        read_selection({{"random", "busiest", "previous", "leader", "all", "quorum"}});
+        read_selection({{"random", "busiest", "previous", "leader", "all", "quorum", "stopped"}});
     selector.count = reader.read_optional("count", parse_positive_count);
     if (selector.selection == Selection::previous) return selector;
     selector.role = reader.read_optional("role", parse_role).value_or(ProcessRole::node);
@@ -97,8 +99,31 @@ Action read_tunnel_action(const ActionFields& fields) {
 }
 
 Action read_drain(const ActionFields& fields) {
-  return DrainNodes{fields.read_nodes(),
-                    fields.reader.read_optional("wait", parse_boolean).value_or(true)};
+  DrainNodes drain{fields.read_nodes(),
+                   fields.reader.read_optional("wait", parse_boolean).value_or(true)};
+  drain.timeout =
+      fields.reader.read_optional("timeout", DurationParser{1s}).value_or(drain.timeout);
+  return drain;
+}
+
+Action read_restart(const ActionFields& fields) {
+  return RestartProcesses{fields.read_processes(), fields.read_flag("wait"),
+                          fields.reader.read_optional("probed_tunnels", parse_positive_count)};
+}
+
+template <typename T>
+Action read_handshake_action(const ActionFields& fields) {
+  return T{fields.read_tunnels(), fields.reader.read_optional("rate", parse_positive_count)};
+}
+
+Action read_crash(const ActionFields& fields) {
+  return CrashCluster{
+      fields.reader.read_optional("timeout", DurationParser{1s}).value_or(CrashCluster().timeout)};
+}
+
+template <typename T>
+Action read_measurement_action(const ActionFields& fields) {
+  return T{fields.reader.read_required("duration", DurationParser{100ms})};
 }
 
 Action read_undrain(const ActionFields& fields) { return UndrainNodes{fields.read_nodes()}; }
@@ -238,11 +263,11 @@ struct ActionSyntax {
 constexpr auto action_syntaxes = std::to_array<ActionSyntax>({
     {"set_load", read_set_load},
     {"shuffle_load", read_tunnel_action<ShuffleLoad>},
-    {"open", read_tunnel_action<OpenTunnels>},
+    {"open", read_handshake_action<OpenTunnels>},
     {"close", read_close},
     {"move", read_move},
     {"rekey", read_rekey},
-    {"restart_peer", read_tunnel_action<RestartPeers>},
+    {"restart_peer", read_handshake_action<RestartPeers>},
     {"rebind_nat", read_tunnel_action<RebindNats>},
     {"jump_sequence", read_sequence_jump},
     {"probe", read_probe},
@@ -253,7 +278,7 @@ constexpr auto action_syntaxes = std::to_array<ActionSyntax>({
     {"drain", read_drain},
     {"undrain", read_undrain},
     {"kill", read_signal_fault<Kill>},
-    {"restart", read_process_action<RestartProcesses>},
+    {"restart", read_restart},
     {"pause", read_signal_fault<Pause>},
     {"resume", read_process_action<ResumeProcesses>},
     {"elect", read_elect},
@@ -270,6 +295,13 @@ constexpr auto action_syntaxes = std::to_array<ActionSyntax>({
     {"expect_witnesses", read_empty_action<ExpectWitnesses>},
     {"expect_refusal", read_empty_action<ExpectRefusal>},
     {"expect_convergence", read_empty_action<ExpectConvergence>},
+    {"crash", read_crash},
+    {"change", read_empty_action<ChangeConfiguration>},
+    {"measure_controllers", read_measurement_action<MeasureControllers>},
+    {"measure_store_writes", read_measurement_action<MeasureStoreWrites>},
+    {"replace_route", read_tunnel_action<ReplaceRoutes>},
+    {"expect_routes", read_empty_action<ExpectRoutes>},
+    {"measure_lists", read_empty_action<MeasureLists>},
 });
 
 Expected<std::size_t> parse_action_index(std::string_view text) {
@@ -322,15 +354,40 @@ Trigger read_trigger(FieldReader& reader, Duration scenario_duration,
           reader.read_optional("delay", parse_offset).value_or(0s)};
 }
 
+// ending_names has the field `until` of the events that have it, by index. It may name a later
+// event.
+void resolve_ending_events(FieldReader& reader,
+                           const std::map<std::size_t, std::string>& ending_names,
+                           std::vector<Event>& events) {
+  for (const auto& [index, name] : ending_names) {
+    const std::string field = fmt::format("events[{}].until", index);
+    const Expected<std::size_t> ending_index = make_reference_parser(events, "event")(name);
+    if (!ending_index) return reader.reject_field(field, ending_index.error().message);
+    // Two such events could wait for each other.
+    for (std::optional<std::size_t> step = *ending_index; step;
+         step = events[*step].trigger.previous_event_index) {
+      if (!ending_names.contains(*step)) continue;
+      return reader.reject_field(field, "names an event that has `until`, or follows one that has");
+    }
+    events[index].ending_event_index = *ending_index;
+  }
+}
+
 }  // namespace
 
 std::vector<Event> read_events(FieldReader& reader, const Scenario& scenario,
                                std::span<const std::string_view> figure_names) {
   std::vector<Event> earlier_events;
-  return reader.read_optional_list("events", [&](FieldReader& event_reader) {
+  std::map<std::size_t, std::string> ending_names;
+  std::vector<Event> events = reader.read_optional_list("events", [&](FieldReader& event_reader) {
     auto [name, action] = read_named_action(event_reader, scenario.groups);
     const auto interval = event_reader.read_optional("every", DurationParser{1ms});
     const auto repeat_count = event_reader.read_optional("repeat", parse_positive_count);
+    if (const auto ending_name = event_reader.read_optional("until", parse_string)) {
+      if (!interval || repeat_count)
+        event_reader.reject_field("until", "requires every, and no repeat");
+      ending_names[earlier_events.size()] = *ending_name;
+    }
     const bool is_fault =
         std::holds_alternative<InjectFault>(action) || std::holds_alternative<ExpectFault>(action);
     earlier_events.push_back(
@@ -344,6 +401,8 @@ std::vector<Event> read_events(FieldReader& reader, const Scenario& scenario,
                       : std::nullopt});
     return earlier_events.back();
   });
+  if (reader.get_status()) resolve_ending_events(reader, ending_names, events);
+  return events;
 }
 
 fault::Impairment read_impairment(FieldReader& reader) {

@@ -1,6 +1,7 @@
 #include "scenario/plan.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 namespace ipsecgw::scenario {
@@ -8,20 +9,30 @@ namespace {
 
 using PacketRates = peer::PerDirection<double>;
 
-// One generator thread plays a whole network, so a large tenant has several.
-constexpr std::size_t max_tunnels_per_network = 16;
+// The hosts of max_tunnel_count tunnels fit a network's prefix.
+constexpr std::size_t max_tunnels_per_host = 4096;
 constexpr std::size_t max_vtep_count = 1024;
 
 constexpr std::uint32_t first_vtep_address = 0x7f20'0001;  // 127.32.0.1
 constexpr std::uint32_t first_peer_address = 0x7f40'0001;  // 127.64.0.1
 constexpr std::uint32_t first_peer_prefix = 0x0a01'0000;   // 10.1.0.0/24
 constexpr std::uint32_t network_prefix = 0x0a02'0000;      // 10.2.0.0/24
+constexpr std::uint32_t address_pool = 0x6440'0000;        // 100.64.0.0
 constexpr MacAddress router_mac{{0x02, 0, 0, 0, 0, 0x02}};
 
 IpAddress make_address(std::uint32_t base, std::size_t offset) {
-  std::array<std::uint8_t, IpAddress::ipv4_size> bytes{};
-  write_big_endian(bytes.data(), static_cast<std::uint32_t>(base + offset));
-  return IpAddress::read_ipv4(bytes.data());
+  return peer::add_to_ipv4_address(IpAddress(), base + offset);
+}
+
+// index counts the tunnels of one network. The result skips 10.2.0.0/16.
+IpPrefix make_peer_prefix(std::size_t index) {
+  return {make_address(first_peer_prefix, (index < 256 ? index : index + 256) << 8), 24};
+}
+
+// A laptop that restarts holds two addresses until the gateway has ended its old session.
+IpPrefix make_address_pool(std::size_t laptop_count) {
+  return {make_address(address_pool, 0),
+          static_cast<std::uint8_t>(32 - std::bit_width(2 * laptop_count + 2))};
 }
 
 // Returns the rates of the group's tunnels, highest first. One-way tunnels are spread evenly over
@@ -63,9 +74,9 @@ void add_network(Plan& plan, Vni first_vni) {
                    .router_mac = router_mac}});
 }
 
-// Adds a tunnel to the last network.
+// Adds a tunnel to the last network, which will have network_size tunnels.
 void add_tunnel(Plan& plan, const Scenario& scenario, std::size_t group_index,
-                const PacketRates& rates, Vni tenant_id) {
+                const PacketRates& rates, Vni tenant_id, std::size_t network_size) {
   const TunnelGroup& group = scenario.groups[group_index];
   PlannedNetwork& network = plan.networks.back();
   const auto id = static_cast<peer::TunnelId>(plan.tunnels.size());
@@ -76,26 +87,38 @@ void add_tunnel(Plan& plan, const Scenario& scenario, std::size_t group_index,
   const bool continues_group = id > 0 && plan.tunnels.back().group_index == group_index;
   const std::size_t nat_index =
       continues_group ? (plan.tunnels.back().config.nat_index + 1) % group.peers_per_address : 0;
+  if (network.tunnel_ids.size() % max_tunnels_per_host == 0) {
+    network.host_indices.push_back(plan.hosts.size());
+    plan.hosts.push_back({.network_index = plan.networks.size() - 1});
+  }
+  const bool is_laptop = group.kind == peer::DeviceKind::laptop;
   plan.tunnels.push_back(
       {.group_index = group_index,
        .network_index = plan.networks.size() - 1,
-       .config = {
-           .id = id,
-           .peer_id = fmt::format("tunnel-{}.load.example", id),
-           .peer_address = make_address(first_peer_address, id - nat_index),
-           .nat_index = nat_index,
-           .peer_prefix = {make_address(first_peer_prefix, network.tunnel_ids.size() << 8), 24},
-           .network = network.network,
-           .commitment = group.commitment,
-           .tenant_commitment = group.tenant_commitment,
-           .tenant_id = tenant_id,
-           .profile = group.profile,
-           .wan = group.wan,
-           .shape = group.traffic.shape,
-           .packets_per_second = rates,
-           .captures_packets = std::ranges::any_of(scenario.events, replays_group)}});
+       .host_index = plan.hosts.size() - 1,
+       .config = {.id = id,
+                  .kind = group.kind,
+                  .peer_id = is_laptop ? fmt::format("tunnel-{}", id)
+                                       : fmt::format("tunnel-{}.load.example", id),
+                  .peer_address = make_address(first_peer_address, id - nat_index),
+                  .nat_index = nat_index,
+                  .peer_prefix = is_laptop ? make_address_pool(network_size)
+                                           : make_peer_prefix(network.tunnel_ids.size()),
+                  .bgp_prefix_count = group.bgp_prefix_count,
+                  .index_in_network = network.tunnel_ids.size(),
+                  .network = network.network,
+                  .tenant_host_number = static_cast<std::uint8_t>(network.host_indices.size()),
+                  .commitment = group.commitment,
+                  .tenant_commitment = group.tenant_commitment,
+                  .tenant_id = tenant_id,
+                  .profile = group.profile,
+                  .wan = group.wan,
+                  .shape = group.traffic.shape,
+                  .packets_per_second = rates,
+                  .captures_packets = std::ranges::any_of(scenario.events, replays_group)}});
   plan.tunnels.back().config.profile.is_behind_nat |= group.peers_per_address > 1;
   network.tunnel_ids.push_back(id);
+  plan.hosts.back().tunnel_ids.push_back(id);
 }
 
 }  // namespace
@@ -112,8 +135,9 @@ Plan make_plan(const Scenario& scenario, std::uint64_t seed, Vni first_vni,
       const std::size_t tunnel_count = rates.size() / remaining_count;
       const auto tenant_id = static_cast<Vni>(first_vni + plan.networks.size());
       for (std::size_t index = 0; index < tunnel_count; ++index) {
-        if (index % max_tunnels_per_network == 0) add_network(plan, first_vni);
-        add_tunnel(plan, scenario, group_index, rates.back(), tenant_id);
+        if (index % group.tunnels_per_network == 0) add_network(plan, first_vni);
+        add_tunnel(plan, scenario, group_index, rates.back(), tenant_id,
+                   std::min<std::size_t>(tunnel_count, group.tunnels_per_network));
         rates.pop_back();
       }
       if (group.tenant_commitment)

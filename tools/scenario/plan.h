@@ -7,15 +7,24 @@
 
 namespace ipsecgw::scenario {
 
+// A host in a tenant network, with a VTEP of its own. One generator thread plays it and its
+// tunnels.
+struct PlannedHost {
+  std::size_t network_index = 0;
+  std::vector<peer::TunnelId> tunnel_ids;
+};
+
 struct PlannedNetwork {
   std::size_t tenant_index = 0;
   peer::TenantNetwork network;  // Without gateway_mac, which the gateway assigns.
   std::vector<peer::TunnelId> tunnel_ids;
+  std::vector<std::size_t> host_indices;  // Only a large network has several.
 };
 
 struct PlannedTunnel {
   std::size_t group_index = 0;
   std::size_t network_index = 0;
+  std::size_t host_index = 0;
   peer::TunnelConfig config;
 
   [[nodiscard]] double get_packet_rate() const {
@@ -29,6 +38,7 @@ struct Plan {
   std::size_t tenant_count = 0;
   std::map<std::size_t, checker::Commitment> tenant_commitments;  // By tenant index.
   std::vector<PlannedNetwork> networks;
+  std::vector<PlannedHost> hosts;
   std::vector<PlannedTunnel> tunnels;  // Indexed by TunnelId.
 };
 

@@ -5,17 +5,16 @@
 #include "checker/test_packet.h"
 #include "control_plane/ike/algorithm_policy.h"
 #include "control_plane/ike/encoding/algorithm_names.h"
+#include "control_plane/store/bgp_settings.h"
 #include "scenario/event_reader.h"
 #include "scenario/field_parsers.h"
+#include "shared/capacity/default_packet_rate.h"
 #include "shared/packet/mtu_limits.h"
 
 namespace ipsecgw::scenario {
 namespace {
 
 constexpr std::uint64_t max_group_packets_per_second = 1'000'000'000;
-
-// As in the REST API, a commitment without a packet rate assumes 500-byte packets.
-constexpr std::uint64_t default_committed_packet_bits = 4000;
 
 struct NamedProfile {
   std::string name;
@@ -151,7 +150,7 @@ checker::Commitment read_commitment(FieldReader& reader) {
   const auto packet_rate = reader.read_optional("committed_packet_rate", parse_packet_rate);
   if (bit_rate == 0) reader.reject_field("committed_rate", "must be positive");
   if (packet_rate == 0) reader.reject_field("committed_packet_rate", "must be positive");
-  return {bit_rate, packet_rate.value_or((bit_rate - 1) / default_committed_packet_bits + 1)};
+  return {bit_rate, packet_rate.value_or(get_default_packet_rate(bit_rate))};
 }
 
 TunnelGroup read_group(FieldReader& reader, const std::vector<NamedProfile>& profiles,
@@ -163,6 +162,14 @@ TunnelGroup read_group(FieldReader& reader, const std::vector<NamedProfile>& pro
                     .wan = default_wan};
   group.tenant_count = reader.read_optional("tenants", CountParser{1, group.tunnel_count})
                            .value_or((group.tunnel_count + 1) / 2);
+  read_override(reader, "device", EnumParser<peer::DeviceKind>{{"router", "laptop", "bgp_router"}},
+                group.kind);
+  if (group.kind == peer::DeviceKind::laptop) group.tunnels_per_network = max_tunnel_count;
+  read_override(reader, "tunnels_per_network", CountParser{1, max_tunnel_count},
+                group.tunnels_per_network);
+  if (group.kind == peer::DeviceKind::bgp_router) {
+    group.bgp_prefix_count = reader.read_required("prefixes", CountParser{1, max_bgp_prefix_quota});
+  }
   group.tenant_commitment = reader.read_optional("tenant", read_commitment);
   read_override(reader, "open", parse_boolean, group.is_initially_open);
   group.initial_node = reader.read_optional("node", parse_string);

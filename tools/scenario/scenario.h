@@ -27,8 +27,11 @@ struct GroupTraffic {
 
 struct TunnelGroup {
   std::string name;
+  peer::DeviceKind kind = peer::DeviceKind::router;
   std::uint32_t tunnel_count = 0;
   std::uint32_t tenant_count = 0;
+  std::uint32_t tunnels_per_network = 16;  // At most.
+  std::uint32_t bgp_prefix_count = 0;      // Of each BGP router.
   bool is_initially_open = true;
   std::optional<std::string> initial_node;  // Default: wherever the scheduler places each tunnel.
   checker::Commitment commitment;

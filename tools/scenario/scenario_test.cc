@@ -7,6 +7,7 @@
 
 #include "scenario/fault_sampler.h"
 #include "scenario/plan.h"
+#include "scenario/reduction.h"
 #include "shared/common/field_reader.h"
 
 namespace ipsecgw::scenario {
@@ -125,12 +126,66 @@ TEST(ScenarioTest, ErrorNamesInvalidField) {
       {"", "events: [{at: 1s, action: move, group: b}]", "events[0].group"},
       {"", "events: [{at: 1s, action: replay, select: previous}]", "events[0].select"},
       {"", "events: [{at: 1s, action: kill, role: store, select: busiest}]", "events[0].select"},
+      {"device: phone", "", "groups[0].device"},
+      {"", "events: [{at: 1s, action: change, until: change}]", "events[0].until"},
+      {"", "events: [{at: 1s, action: change, every: 1s, until: kill}]", "events[0].until"},
+      {"",
+       "events: [{at: 1s, action: change, every: 1s, until: kill}, {after: change, action: kill}]",
+       "events[0].until"},
   };
   for (const auto& [group_fields, top_level_fields, expected_field] : cases) {
     const Expected<Scenario> scenario = parse_scenario(group_fields, top_level_fields);
     ASSERT_FALSE(scenario.has_value()) << expected_field;
     EXPECT_EQ(scenario.error().field, expected_field) << scenario.error().message;
   }
+}
+
+TEST(ScenarioTest, ScalesTunnelsNodesAndCountsButNoLimit) {
+  Scenario scenario = parse_scenario("tenants: 1, traffic: {packet_rate: 500}", R"(
+cluster: {nodes: 200, frontends: 4, controllers: 6}
+events:
+  - {at: 0s, every: 1s, until: drain, action: rekey, count: 100}
+  - {at: 1s, action: kill, role: controller, count: 3}
+  - {at: 1s, action: drain, count: 30}
+minimums: {move_count: 50, loss_ratio: 0.5}
+maximums: {move_count: 90}
+)")
+                          .value();
+  scale_scenario(scenario, 0.1);
+
+  EXPECT_EQ(scenario.groups[0].tunnel_count, 100);
+  EXPECT_EQ(scenario.groups[0].tenant_count, 1);
+  EXPECT_EQ(scenario.groups[0].traffic.packets_per_second, 50);
+  EXPECT_EQ(scenario.cluster.node_count, 20);
+  EXPECT_EQ(scenario.cluster.frontend_count, 2);
+  EXPECT_EQ(scenario.events[0].ending_event_index, 2);
+  EXPECT_EQ(std::get<RekeyTunnels>(scenario.events[0].action).tunnels.count, 10);
+  EXPECT_EQ(std::get<InjectFault>(scenario.events[1].action).processes.count, 3);
+  EXPECT_EQ(std::get<DrainNodes>(scenario.events[2].action).processes.count, 3);
+  EXPECT_EQ(scenario.minimums[0].value, 5);
+  EXPECT_EQ(scenario.minimums[1].value, 0.5);
+  EXPECT_EQ(scenario.maximums[0].value, 90);
+}
+
+TEST(PlanTest, LargeNetworkHasSeveralHostsAndDisjointPrefixes) {
+  Scenario scenario = parse_scenario("tenants: 1, tunnels_per_network: 10k").value();
+  scenario.groups[0].tunnel_count = 10'000;
+  const Plan plan = make_plan(scenario, 1, 100);
+  std::set<IpAddress> host_addresses;
+  std::set<IpPrefix> prefixes{plan.networks.at(0).network.prefix};
+  for (const PlannedTunnel& tunnel : plan.tunnels) {
+    host_addresses.insert(tunnel.config.get_tenant_host_address());
+    prefixes.insert(tunnel.config.peer_prefix);
+  }
+  EXPECT_EQ(plan.networks.size(), 1);
+  EXPECT_EQ(host_addresses.size(), 3);
+  EXPECT_EQ(prefixes.size(), 10'001);
+}
+
+TEST(PlanTest, LaptopsOfATenantShareAPoolWithTwoAddressesForEach) {
+  const Plan plan = make_plan(parse_scenario("tenants: 2, device: laptop").value(), 1, 100);
+  EXPECT_EQ(plan.networks.size(), 2);
+  EXPECT_EQ(plan.tunnels.back().config.peer_prefix.to_string(), "100.64.0.0/22");
 }
 
 TEST(PlanTest, MixedTrafficHasStandardShares) {

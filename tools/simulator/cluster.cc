@@ -41,7 +41,8 @@ Cluster::Cluster(const ClusterOptions& cluster_options)
   const auto create_controller = [this, failure_timeout](Process& process) {
     return std::make_unique<ControllerProgram>(
         process, network, store, sampler, master_key,
-        RoleOptions{options.controller_count, failure_timeout});
+        RoleOptions{options.controller_count, failure_timeout,
+                    options.dedicated_scheduler_tunnel_count});
   };
   const auto create_frontend = [this, failure_timeout](Process& process) {
     const DataPath data_path = sample_data_path();

@@ -15,6 +15,7 @@ struct ClusterOptions {
   bool is_verbose = false;
 
   std::size_t controller_count = 3;
+  std::size_t dedicated_scheduler_tunnel_count = RoleOptions{}.dedicated_scheduler_tunnel_count;
   std::size_t frontend_count = 2;
   bool has_virtual_addresses = false;  // Otherwise the front ends are behind a load balancer.
   std::size_t node_count = 4;

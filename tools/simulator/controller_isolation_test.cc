@@ -1,5 +1,7 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "shared/common/proto_conversion.h"
 #include "simulator/eviction_monitor.h"
 #include "simulator/faults.h"
 #include "simulator/simulation.h"
@@ -31,6 +33,28 @@ TEST(ControllerIsolationTest, RekeysAvoidControllerThatReachesNoLeaseHolder) {
   EXPECT_EQ(simulation.fleet.get_findings().rekey_count, tunnel_count);
   end_fault();
   EXPECT_EQ(simulation.finish_run().violation, "");
+}
+
+TEST(ControllerIsolationTest, KnownIssueNodeThatRestartsWithoutTheStoreIsSteeredTo) {
+  Simulation simulation({.node_count = 6, .domain_count = 6});
+  Cluster& cluster = simulation.cluster;
+  simulation.fleet.create_tunnel({});
+  simulation.wait_for_convergence();
+  std::ignore =
+      cluster.store.add_fault({.clients = collect_addresses(list_processes(cluster.controllers)),
+                               .unknown_ratio = 1,
+                               .is_watch_stalled = true});
+  bool has_new_owner = false;
+  cluster.network.add_message_observer([&](auto& /*sender*/, auto& /*recipient*/, auto& message) {
+    for (const proto::SteeringNode& node : message.steering_update().nodes()) {
+      has_new_owner |= !cluster.store.get_state().nodes.find_entry(to_owner_id(node.owner()));
+    }
+  });
+
+  crash_processes(cluster, {&cluster.nodes.front()})();
+  simulation.run_for(10s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_new_owner), "has_new_owner");
 }
 
 TEST(ControllerIsolationTest, RestartedFrontendsTakeNoTableFromTheLastControllerIfItIsOutdated) {

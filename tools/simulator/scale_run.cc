@@ -4,7 +4,6 @@
 #include "control_plane/controller/recovery_meter.h"
 #include "control_plane/membership/membership.h"
 #include "control_plane/membership/node_records.h"
-#include "control_plane/membership/owner_references.h"
 #include "control_plane/scheduler/testing/admin_requests.h"
 #include "data_plane/packet_io/cpu_throttle.h"
 #include "simulator/convergence.h"
@@ -157,12 +156,11 @@ class ScaleRun {
             tunnel.schedule_probes(time, time + checker::probe_interval);
           });
         });
-    const OwnerReferences references(state_);
     wait_until("the drain", [&] {
       const OwnersByName owners = index_live_owners(state_);
       return std::ranges::none_of(nodes, [&](const Process* node) {
         const auto owner = owners.find(node->get_name());
-        return owner == owners.end() || references.is_referenced(owner->second) ||
+        return owner == owners.end() || state_.is_owner_referenced(owner->second) ||
                is_in_any_witness_set(state_, node->get_name());
       });
     });

@@ -217,7 +217,9 @@ void ScriptedSite::handle_esp_packet(ByteSpan packet) {
       return;
     }
     highest_gateway_sequence_number = std::max(highest_gateway_sequence_number, number);
-    return record_arrival(inner->bytes);
+    if (inner->info.protocol != ip_protocol_tcp) return record_arrival(inner->bytes);
+    if (handle_tcp_packet) handle_tcp_packet(inner->bytes);
+    return;
   }
 }
 

@@ -47,11 +47,15 @@ class ScriptedSite {
   // Returns the index of each flow that misses a packet that was sent at or after start_time.
   [[nodiscard]] std::set<std::size_t> list_failed_flows(TimePoint start_time) const;
 
+  // packet is an inner one. Does nothing without a child SA for it.
+  void send_esp_packet(const Bytes& packet);
+
   void replay_last_packets(const Endpoint& source);
   void set_next_sequence_number(std::uint64_t number);
 
   ike::SessionHost device{/*seed=*/7, "203.0.113.7"};
   IkeRule ike_rule;
+  std::function<void(ByteSpan packet)> handle_tcp_packet;  // Decrypted. It may be null.
   Endpoint nat_t_mapping{device.address, 4500};  // As the gateway sees the device's port 4500.
   std::vector<Flow> flows;
   bool is_office_sending = true;
@@ -85,7 +89,6 @@ class ScriptedSite {
   void send_ike_message(const ike::Datagram& datagram);
 
   [[nodiscard]] Bytes create_packet(std::size_t flow_index, bool is_from_office, std::size_t size);
-  void send_esp_packet(const Bytes& packet);
   void send_vxlan_packet(Bytes packet);
 
   void handle_datagram(const ReceivedDatagram& datagram);

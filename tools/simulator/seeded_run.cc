@@ -2,6 +2,7 @@
 
 #include "shared/common/liveness_timings.h"
 #include "simulator/availability_monitor.h"
+#include "simulator/bgp_run.h"
 #include "simulator/convergence.h"
 #include "simulator/fault_injector.h"
 #include "simulator/lost_network_run.h"
@@ -39,6 +40,7 @@ ClusterOptions sample_cluster_options(std::uint64_t seed, bool is_redundant) {
   options.jitter = sampler.sample_value<Duration>({0s, 50us, 2ms});
   options.direct_path_ratio = sampler.sample_value({0.0, 0.5, 1.0});
   options.has_zones = sampler.sample_bool(0.25);
+  if (sampler.sample_bool(0.25)) options.dedicated_scheduler_tunnel_count = 3;
   return options;
 }
 
@@ -188,6 +190,11 @@ RunResult run_seed(std::uint64_t seed, bool is_verbose) {
     options.is_verbose = is_verbose;
     Simulation simulation(options);
     return run_tenant_rates(simulation, inject_isolated_fault);
+  }
+  if (seed % 64 == 35) {
+    ClusterOptions options = sample_cluster_options(seed, /*is_redundant=*/true);
+    options.is_verbose = is_verbose;
+    return run_with_bgp(options);
   }
   if (seed % 32 == 27) {
     ClusterOptions options = sample_cluster_options(seed, /*is_redundant=*/true);

@@ -43,9 +43,11 @@ void SessionMonitor::check_command(const proto::AcquireCommand& command) {
   }
   if (command.sa_set().record_id() == 0) return;
   Record& record = records_[command.sa_set().record_id()];
+  // A standby that is named later gets its first copy while the proposal is repeated.
+  const bool is_first_proposal = record.parent_ids.empty();
   record.parent_ids.insert(command.sa_set().parent_record_id());
-  if (record.first_copy_time == cluster_.loop.get_time() && record.confirming_standbys.empty() &&
-      command.epoch() < record.standby_epoch) {
+  if (is_first_proposal && record.first_copy_time == cluster_.loop.get_time() &&
+      record.confirming_standbys.empty() && command.epoch() < record.standby_epoch) {
     cluster_.trace.report_violation(
         "standby copy", "record {:#x} of tunnel index {} is proposed before its copy is confirmed",
         command.sa_set().record_id(), command.tunnel_index());

@@ -1,5 +1,7 @@
 #include "simulator/simulation.h"
 
+#include <malloc.h>
+
 #include "simulator/convergence.h"
 
 namespace ipsecgw::simulator {
@@ -65,6 +67,12 @@ void Simulation::wait_for_convergence() {
     }
     return result;
   });
+}
+
+std::size_t Simulation::measure_heap() {
+  fleet.clear_timeline();
+  const struct mallinfo2 usage = mallinfo2();
+  return usage.uordblks + usage.hblkhd - ike_monitor_.get_heap_size();
 }
 
 RunResult Simulation::finish_run() {

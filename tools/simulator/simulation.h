@@ -24,6 +24,9 @@ class Simulation {
   // Waits for check_convergence(), and until every open tunnel has carried new packets both ways.
   void wait_for_convergence();
 
+  // Returns the size of the heap, without the checkers' records that grow with time.
+  [[nodiscard]] std::size_t measure_heap();
+
   // Requires that faults and workload have stopped. Waits for convergence, replays packets once
   // more, deletes every tunnel and waits until nothing of them is left.
   [[nodiscard]] RunResult finish_run();

@@ -3,6 +3,7 @@
 #include "control_plane/shard/session_committer.h"
 #include "shared/common/proto_conversion.h"
 #include "simulator/availability_monitor.h"
+#include "simulator/faults.h"
 #include "simulator/simulation.h"
 
 namespace ipsecgw::simulator {
@@ -167,6 +168,29 @@ TEST_F(StandbyTest, KnownIssueLossOfHalfTheNodesNeedsAScheduler) {
   const Forwarder& forwarder = cluster.frontends.front().get_program()->get_forwarder();
   ASSERT_TRUE(forwarder.get_table().list_unconfirmed_failures().empty()) << "the issue is fixed";
   GTEST_SKIP() << "expected failure: no front end has declared the owner failed";
+}
+
+// Its witnesses still hear it, and so object to its failure.
+TEST_F(StandbyTest, KnownIssueNodeThatReceivesNothingNeedsAScheduler) {
+  connect_tunnels(1);
+  Process& node = *cluster.find_node(get_placement().worker());
+  const LinkFault fault{.sources = collect_other_addresses(cluster, {&node}),
+                        .destinations = {node.get_address()},
+                        .channel = Channel::datagram,
+                        .loss_ratio = 1};
+  for (Process& controller : cluster.controllers) controller.crash_process();
+  const Task end_fault = cluster.network.add_fault(fault);
+  run_for(2s);
+
+  const TimePoint start_time = cluster.loop.get_time();
+  run_for(1s);
+
+  const bool has_resumed = fleet.has_delivered_since(0, start_time);
+  node.crash_process();
+  expect_traffic_within(3s);
+  end_fault();
+  ASSERT_FALSE(has_resumed) << "the issue is fixed";
+  GTEST_SKIP() << "expected failure: the tunnel has not failed over";
 }
 
 TEST_F(StandbyTest, DeletedTunnelIsNotActivated) {

@@ -1,7 +1,5 @@
 #include "simulator/store_outage_run.h"
 
-#include <malloc.h>
-
 #include "control_plane/scheduler/testing/admin_requests.h"
 #include "shared/common/proto_conversion.h"
 #include "simulator/availability_monitor.h"
@@ -177,10 +175,10 @@ class StoreOutageRun {
 
   void wait_with_bounded_heap(TimePoint end_time) {
     const Duration remaining_time = std::max<Duration>(end_time - cluster_.loop.get_time(), 0s);
-    const std::size_t initial_size = mallinfo2().uordblks;
+    if (duration_ < 1h) return simulation_.run_for(remaining_time);
+    const std::size_t initial_size = simulation_.measure_heap();
     simulation_.run_for(remaining_time);
-    if (duration_ < 1h) return;
-    const std::size_t growth = std::max(mallinfo2().uordblks, initial_size) - initial_size;
+    const std::size_t growth = std::max(simulation_.measure_heap(), initial_size) - initial_size;
     cluster_.trace.count_event("heap growth in bytes", growth);
     if (growth > max_heap_growth) {
       cluster_.trace.report_violation("bounded memory", "the heap grew by {} bytes in {:g} s",

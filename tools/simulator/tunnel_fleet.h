@@ -51,6 +51,7 @@ class TunnelFleet {
   // See peer::Environment.
   void allow_unknown_keys() { environment_.allows_unknown_keys = true; }
   [[nodiscard]] const checker::Findings& get_findings() const { return environment_.findings; }
+  void clear_timeline() { environment_.findings.timeline = {}; }
   // For runs with one fault, which every handshake must survive.
   void disable_handshake_timeout() { restarts_stalled_handshakes_ = false; }
 

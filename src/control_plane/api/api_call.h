@@ -6,6 +6,7 @@
 #include "control_plane/api/move_waiter.h"
 #include "control_plane/api/pool_history.h"
 #include "control_plane/api/resource_type.h"
+#include "control_plane/api/tunnel_list_index.h"
 #include "control_plane/scheduler/admin_client.h"
 #include "control_plane/store/peer_address_filter.h"
 #include "shared/common/low_priority_queue.h"
@@ -30,6 +31,7 @@ struct ApiBackend {
   SecretBytes entity_tag_key;
   ClusterReporter cluster_reporter;
   PoolHistory pool_history{context.loop, cluster_reporter};
+  TunnelListIndex tunnel_list_index{context.state};
   DryRunCache dry_runs{context.loop};
   PeerAddressFilter peer_address_filter{context.state, context.peer_address_rules};
   MoveWaiter move_waiter;

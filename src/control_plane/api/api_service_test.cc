@@ -18,7 +18,7 @@ TEST_F(ApiServiceTest, ShowsANetwork) {
       "tenant": "acme", "name": "lan", "vni": 100, "frontend_group": "default",
       "routes": [{"prefix": "10.2.0.0/24", "vtep": "198.51.100.2:4789",
                   "router_mac": "02:00:00:00:00:02"}],
-      "is_suspended": false,
+      "is_suspended": false, "bgp_local_as": 64512,
       "selectors": [], "transit": false, "effective_selectors": ["10.2.0.0/24"],
       "gateway_mac": "02:67:00:00:00:64", "vxlan_address": "198.51.100.1", "vxlan_port": 4789})"));
 }

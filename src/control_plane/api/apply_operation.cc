@@ -47,13 +47,14 @@ Expected<std::vector<Declaration>> read_declarations(Json document) {
 
 class ApplyJob : public std::enable_shared_from_this<ApplyJob> {
  public:
-  // A dry run without dry_run checks only each resource's fields.
+  // A dry run without dry_run checks only each resource's fields. is_deletion requires dry_run.
   ApplyJob(ApiCall& call, std::vector<Declaration> declarations, bool is_dry_run,
-           std::shared_ptr<DryRun> dry_run)
+           std::shared_ptr<DryRun> dry_run, bool is_deletion)
       : call_(call.shared_from_this()),
         declarations_(std::move(declarations)),
         is_dry_run_(is_dry_run),
         dry_run_(std::move(dry_run)),
+        is_deletion_(is_deletion),
         results_(declarations_.size()) {}
 
   void resume_job() {
@@ -111,6 +112,7 @@ class ApplyJob : public std::enable_shared_from_this<ApplyJob> {
       return make_field_error(ErrorCode::invalid_argument, "name", "{} '{}' is declared twice",
                               type.noun, format_resource_name(target.name));
     }
+    if (is_deletion_) return check_deletion(target);
     if (call_->is_applied_repeat(index)) {
       results_[index] = {{"action", "none"}, {"was_applied", true}};
       return {};
@@ -140,6 +142,19 @@ class ApplyJob : public std::enable_shared_from_this<ApplyJob> {
     Json& result = results_[target.change_index];
     result["action"] = "create";
     submit_change(target.change_index, std::move(change.request));
+    return {};
+  }
+
+  Expected<void> check_deletion(const ChangeTarget& target) {
+    Expected<proto::AdminRequest> request =
+        check_access(call_->principal, target.type.lifecycle_access, target.name.tenant)
+            .and_then([&] { return prepare_deletion(target); });
+    if (!request && request.error().code == ErrorCode::permission_denied) {
+      record_denial(target, "delete", request.error().field);
+    }
+    RETURN_IF_ERROR(request);
+    results_[target.change_index]["action"] = "delete";
+    submit_change(target.change_index, std::move(*request));
     return {};
   }
 
@@ -209,6 +224,7 @@ class ApplyJob : public std::enable_shared_from_this<ApplyJob> {
   std::vector<Declaration> declarations_;
   bool is_dry_run_;
   std::shared_ptr<DryRun> dry_run_;
+  bool is_deletion_;
   Json::array_t results_;
   std::set<std::pair<std::string, QualifiedName>> declared_names_;
   std::size_t next_index_ = 0;
@@ -240,6 +256,10 @@ Expected<void> apply_declarations(ApiCall& call) {
   if (token && (!is_dry_run || is_fields_only)) {
     call.query.reject_field("dry_run_token", "requires dry_run without fields_only");
   }
+  const bool is_deletion = call.query.read_optional("delete", parse_boolean).value_or(false);
+  if (is_deletion && (!is_dry_run || is_fields_only)) {
+    call.query.reject_field("delete", "requires dry_run without fields_only");
+  }
   RETURN_IF_ERROR(call.finish_reading());
   ASSIGN_OR_RETURN(auto declarations, read_declarations(std::move(call.raw_body)));
   RETURN_IF_ERROR(call.check_store_available());
@@ -258,7 +278,8 @@ Expected<void> apply_declarations(ApiCall& call) {
                                        call.principal.tenant);
     dry_run->exclude_withdrawn_frontends(backend.admin_client.get_frontend_usage());
   }
-  std::make_shared<ApplyJob>(call, std::move(declarations), is_dry_run, std::move(dry_run))
+  std::make_shared<ApplyJob>(call, std::move(declarations), is_dry_run, std::move(dry_run),
+                             is_deletion)
       ->resume_job();
   return {};
 }
@@ -278,7 +299,7 @@ ApiOperation make_apply_operation() {
   error.name = "error";
   error.flags = omittable;
   const FieldSpecs result{
-      {"action", FieldType::text, "create, update, none or fail"},
+      {"action", FieldType::text, "create, update, delete, none or fail"},
       {"was_applied", FieldType::boolean,
        "With none: an earlier attempt with this Idempotency-Key made the change", omittable},
       {"changed_fields", FieldType::text, "What an update changes", list | omittable},
@@ -294,6 +315,9 @@ ApiOperation make_apply_operation() {
       .handler = apply_declarations,
       .query = {{"dry_run", FieldType::boolean, "Change nothing", none, "", false},
                 {"dry_run_token", FieldType::text, "Continue the dry run that returned this token"},
+                {"delete", FieldType::boolean,
+                 "In a dry run, delete the resources, which need only their names", none, "",
+                 false},
                 {"fields_only", FieldType::boolean,
                  "In a dry run, check no conflicts, quotas or capacity", none, "", false}},
       .body = std::move(body),

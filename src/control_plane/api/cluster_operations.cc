@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 
 #include "control_plane/api/api_call.h"
-#include "control_plane/scheduler/admin_service.h"
+#include "control_plane/scheduler/drain_manager.h"
 #include "control_plane/store/lost_members.h"
 #include "control_plane/store/unknown_vnis.h"
 
@@ -37,6 +37,10 @@ FieldSpec make_node_spec() {
                make_object_spec("committed", "The commitments of its tunnels", none, rate),
                make_object_spec("cost_model", "Measured at its start", nullable,
                                 {{"cpu_share", number, "Share of a core that each worker has"},
+                                 {"link_rate", bit_rate,
+                                  "What its workers can commit together on its slowest link, "
+                                  "headers included. Null if unlimited",
+                                  nullable},
                                  make_object_spec("costs", "By cipher", list, cost)})});
 }
 
@@ -88,7 +92,7 @@ Expected<void> get_cluster(ApiCall& call) {
 }
 
 Expected<void> set_draining(bool is_draining, ApiCall& call) {
-  const auto nodes = read_bounded_list(call.body, "nodes", {1, AdminService::max_drain_node_count},
+  const auto nodes = read_bounded_list(call.body, "nodes", {1, DrainManager::max_node_count},
                                        call.backend.cluster_reporter.make_node_name_parser());
   const std::set<std::string> names(nodes.begin(), nodes.end());
   proto::AdminRequest request;

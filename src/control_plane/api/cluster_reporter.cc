@@ -45,7 +45,9 @@ bool has_complete_witness_set(const proto::NodeRecord& record, int required_coun
 
 Json describe_cost_model(const proto::CostModel& model) {
   if (model.costs().empty()) return nullptr;
-  Json json{{"cpu_share", model.cpu_share()}};
+  Json json{{"cpu_share", model.cpu_share()}, {"link_rate", nullptr}};
+  if (model.link_bits_per_second() > 0)
+    json["link_rate"] = std::llround(model.link_bits_per_second() * committable_share);
   for (const proto::CipherCost& cost : model.costs()) {
     json["costs"].push_back({{"cipher", proto::EspCipher_Name(cost.cipher())},
                              {"nanoseconds_per_packet", cost.nanoseconds_per_packet()},
@@ -62,7 +64,7 @@ Json describe_version(const LivenessTracker& liveness, const IncarnationId& inca
 std::string describe_store_outage(const ClusterState& state) {
   return fmt::format(
       "the store does not answer: tunnels still rekey and fail over, but changes and sign-ins are "
-      "refused, and a controller or node that restarts cannot rejoin; {} records wait to be stored",
+      "refused, and a node that restarts cannot rejoin; {} records wait to be stored",
       state.placements.get_unstored_keys().size() + state.sessions.get_unstored_keys().size());
 }
 
@@ -77,7 +79,6 @@ ClusterReporter::ClusterReporter(EventLoop& loop, const ClusterState& state,
       liveness_(liveness),
       frontend_usage_(frontend_usage),
       edge_monitor_(edge_monitor),
-      references_(state),
       redundancy_(state, configured_controller_count),
       interruptions_(loop, state) {
   const auto on_change = [this](TunnelIndex index, const auto*... /*entries*/) {
@@ -122,7 +123,7 @@ std::vector<NodeUsage> ClusterReporter::list_node_usages() const {
     const proto::NodeDescriptor& node = summary.latest->record.node();
     NodeUsage usage{node.name(), node.failure_domain(), get_state(summary),
                     summary.usage.tunnel_count};
-    const CapacityModel capacity = CapacityModel::from_node(node);
+    const CapacityModel capacity = CapacityModel::from_node(node).divide_link(node.workers_size());
     usage.committed_utilization =
         (summary.usage.committed.get_utilization(capacity) +
          shared_rate.get_utilization(capacity) / static_cast<double>(summaries.size())) /
@@ -222,7 +223,7 @@ ClusterReporter::NodeSummaries ClusterReporter::summarize_nodes() const {
       summary.usage.tunnel_count += usage->second.tunnel_count;
       summary.usage.committed += usage->second.committed;
     }
-    summary.is_referenced |= references_.is_referenced(owner);
+    summary.is_referenced |= state_.is_owner_referenced(owner);
   }
   return summaries;
 }

@@ -8,7 +8,6 @@
 #include "control_plane/api/interruption_tracker.h"
 #include "control_plane/api/redundancy_reporter.h"
 #include "control_plane/membership/edge_monitor.h"
-#include "control_plane/membership/owner_references.h"
 #include "control_plane/placement/reservation.h"
 #include "control_plane/scheduler/frontend_usage_tracker.h"
 #include "control_plane/scheduler/liveness_tracker.h"
@@ -87,7 +86,6 @@ class ClusterReporter {
   const LivenessTracker& liveness_;
   const FrontendUsageTracker& frontend_usage_;
   const EdgeMonitor& edge_monitor_;
-  OwnerReferences references_;
   RedundancyReporter redundancy_;
   InterruptionTracker interruptions_;
   absl::flat_hash_map<TunnelIndex, CountedTunnel> counted_tunnels_;

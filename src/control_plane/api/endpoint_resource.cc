@@ -4,6 +4,7 @@
 #include "control_plane/api/api_call.h"
 #include "control_plane/api/fields/gateway_id_field.h"
 #include "control_plane/api/fields/prefix_lists.h"
+#include "control_plane/api/fields/radius_fields.h"
 #include "control_plane/api/fields/tunnel_policy_fields.h"
 #include "control_plane/api/remote_access_resources.h"
 #include "control_plane/api/tunnel_events.h"
@@ -16,7 +17,7 @@ using RemoteEndpoint = proto::RemoteEndpointRecord;
 using Tunnel = proto::TunnelRecord;
 using enum FieldFlag;
 
-constexpr ListSizeRange pool_count_range{1, 16};
+constexpr ListSizeRange pool_count_range{1, 64};
 constexpr ListSizeRange endpoint_route_count_range{0, 64};
 constexpr ListSizeRange dns_count_range{0, 8};
 
@@ -97,7 +98,9 @@ FieldTable<RemoteEndpoint> make_endpoint_fields() {
         *endpoint.mutable_routes() = encode_disjoint_prefixes(routes, "routes", input.body);
       },
       [](const RemoteEndpoint& endpoint) { return format_prefixes(endpoint.routes()); });
+  add_group_route_fields(fields);
   add_dns_fields(fields);
+  add_radius_fields(fields);
   fields.add_embedded_fields(make_template_fields(), "tunnel_template",
                              &RemoteEndpoint::mutable_tunnel_template,
                              &RemoteEndpoint::tunnel_template);
@@ -145,7 +148,7 @@ ResourceType make_endpoint_type() {
       .begin_creation = begin_endpoint_creation,
       .begin_update = begin_endpoint_update,
       .request_deletion = request_endpoint_deletion,
-      .actions = {events_action},
+      .actions = {events_action, make_radius_profile_action()},
       .columns = {"address_pools", "committed_rate", "gateway_id"},
       .example_name = example_name,
       .creation_example =

@@ -1,8 +1,10 @@
 #include "control_plane/api/network_resource.h"
 
 #include "control_plane/api/api_call.h"
+#include "control_plane/api/fields/bgp_fields.h"
 #include "control_plane/api/fields/prefix_lists.h"
 #include "control_plane/api/fields/routing_fields.h"
+#include "control_plane/api/route_actions.h"
 #include "control_plane/api/route_count_response.h"
 #include "control_plane/catalog/route_changes.h"
 #include "control_plane/ike/network_selectors.h"
@@ -219,7 +221,24 @@ std::vector<ResourceAction> make_route_actions(const std::string& next_hop_examp
            .parameters = {{"prefixes", FieldType::text, "The prefix of a route", required | list,
                            "PREFIX", nullptr, "--prefix"}},
            .result = result,
-           .example = example}};
+           .example = example},
+          make_network_routes_action()};
+}
+
+// Reads show the route edits, so that they follow every acknowledged change.
+ResourceSource make_network_source() {
+  ResourceSource source =
+      make_table_source(&ClusterState::networks, &ClusterState::get_networks_by_name);
+  source.find_record = [](const ClusterState& state, const QualifiedName& name) {
+    const auto vni = state.get_networks_by_name().find(name);
+    return vni == state.get_networks_by_name().end()
+               ? nullptr
+               : &state.find_edited_network(vni->second)->record;
+  };
+  source.get_condition = [](const ClusterState& state, const QualifiedName& name) {
+    return state.get_edited_network_condition(state.get_networks_by_name().at(name));
+  };
+  return source;
 }
 
 }  // namespace
@@ -228,12 +247,13 @@ ResourceType make_network_type() {
   FieldTable<Network> fields;
   add_settings(fields);
   add_transit_field(fields);
+  add_bgp_fields(fields);
   add_status_fields(fields);
   const std::string next_hop = " \\\n    --vtep 198.51.100.2 --router-mac 02:00:00:00:00:02";
   return {.noun = "network",
           .summary = "a tenant network that the gateway reaches by VXLAN",
           .fields = fields.get_fields(),
-          .source = make_table_source(&ClusterState::networks, &ClusterState::get_networks_by_name),
+          .source = make_network_source(),
           .begin_creation = begin_network_creation,
           .begin_update = begin_network_update,
           .request_deletion = request_network_deletion,

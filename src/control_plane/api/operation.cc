@@ -1,5 +1,6 @@
 #include "control_plane/api/operation.h"
 
+#include "control_plane/api/connection_log_operation.h"
 #include "control_plane/api/openapi.h"
 #include "control_plane/api/resource_operations.h"
 #include "control_plane/api/usage_operation.h"
@@ -19,6 +20,7 @@ std::vector<ApiOperation> make_api_operations() {
   append_operations(make_monitoring_operations());
   append_operations({make_apply_operation(), make_audit_operation(), make_usage_operation(),
                      make_usage_entries_operation(), make_frontend_operation(),
+                     make_connection_log_operation(), make_capacity_operation(),
                      make_openapi_operation()});
   return operations;
 }

@@ -52,6 +52,7 @@ inline constexpr std::size_t max_apply_resource_count = 1000;
 [[nodiscard]] std::vector<ApiOperation> make_monitoring_operations();
 [[nodiscard]] ApiOperation make_apply_operation();
 [[nodiscard]] ApiOperation make_audit_operation();
+[[nodiscard]] ApiOperation make_capacity_operation();
 [[nodiscard]] ApiOperation make_frontend_operation();
 
 }  // namespace ipsecgw

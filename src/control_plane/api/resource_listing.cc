@@ -1,14 +1,9 @@
 #include "control_plane/api/resource_listing.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
-#include <deque>
-
 #include "control_plane/api/authorization.h"
-#include "control_plane/api/resource_json.h"
-#include "control_plane/ike/encoding/identity.h"
+#include "control_plane/api/listing_filter.h"
 #include "shared/common/units.h"
 
 namespace ipsecgw {
@@ -16,9 +11,9 @@ namespace {
 
 using Json = nlohmann::json;
 
-// A step ends at either limit, and takes about 0.2 ms.
-constexpr std::size_t max_step_name_count = 256;
-constexpr std::size_t max_step_identity_count = 16;  // An identity filter parses each record's.
+// A step ends at any of these limits, and takes about 0.3 ms.
+constexpr std::size_t max_step_cost = 16'384;
+constexpr std::size_t max_step_name_count = 512;
 constexpr std::size_t max_step_byte_count = 8 * 1024;
 // Only items with thousands of routes or with certificates reach it.
 constexpr std::size_t max_page_byte_count = std::size_t{4} << 20U;
@@ -32,123 +27,110 @@ QualifiedName parse_page_token(const std::string& token) {
   return {parts.first, parts.second};
 }
 
-// The values that a filter accepts, as normalize_text() returns them.
-using FilterValues = std::set<std::string>;
-
-bool is_identity_field(const FieldSpec& spec) { return spec.value_name == "IDENTITY"; }
-
-Expected<std::string> normalize_text(const FieldSpec& spec, const std::string& text) {
-  if (!is_identity_field(spec)) return absl::AsciiStrToLower(text);
-  return ike::Identity::parse(text).map(&ike::Identity::get_lookup_key);
-}
-
-bool matches_filter(const FieldSpec& spec, const Json& value, const FilterValues& accepted) {
-  if (value.is_string()) {
-    const Expected<std::string> text = normalize_text(spec, value.get_ref<const std::string&>());
-    return text && accepted.contains(*text);
-  }
-  if (!value.is_array()) return accepted.contains(value.dump());
-  return std::any_of(value.begin(), value.end(),
-                     [&](const Json& element) { return matches_filter(spec, element, accepted); });
-}
-
-Expected<std::string> parse_filter_value(const FieldSpec& spec, const std::string& text) {
-  const auto format_value = [](auto value) { return Json(value).dump(); };
-  if (spec.type == FieldType::boolean) return parse_boolean(text).map(format_value);
-  if (spec.type == FieldType::integer) return parse_count(text).map(format_value);
-  const std::vector<std::string> choices = absl::StrSplit(spec.value_name, '|');
-  if (choices.size() > 1) RETURN_IF_ERROR(parse_choice(text, {choices.begin(), choices.end()}));
-  return normalize_text(spec, text);
-}
-
-Expected<FilterValues> parse_filter_values(const FieldSpec& spec,
-                                           const std::vector<std::string>& texts) {
-  FilterValues values;
-  for (const std::string& text : texts) {
-    ASSIGN_OR_RETURN(std::string value,
-                     parse_filter_value(spec, std::string(trim_whitespace(text))));
-    values.insert(std::move(value));
-  }
-  return values;
-}
-
-// texts are the occurrences of the parameter. Each of several is one value, and in a single one
-// commas separate values. An identity may contain commas, so that one also counts as a whole.
-Expected<FilterValues> parse_filter(const FieldSpec& spec, const std::vector<std::string>& texts) {
-  if (texts.size() > 1) return parse_filter_values(spec, texts);
-  const std::string& text = texts.front();
-  Expected<FilterValues> values = parse_filter_values(spec, absl::StrSplit(text, ','));
-  if (!is_identity_field(spec)) return values;
-  const Expected<ike::Identity> whole = ike::Identity::parse(text);
-  const bool is_key_id = whole && whole->type == ike::IdentityType::key_id;
-  if (is_key_id && values) {
-    values->insert(whole->get_lookup_key());
-    return values;
-  }
-  const bool has_name = absl::StrContains(text, '=') && !absl::StrContains(text, "keyid:");
-  return whole || has_name ? parse_filter_values(spec, texts) : values;
-}
-
-struct ListingFilter {
+struct PageQuery {
   std::string tenant;  // Empty for every tenant.
-  std::string search_text;
-  std::vector<std::pair<const ResourceField*, FilterValues>> field_values;
+  ListingFilter filter;
   bool counts_matches = false;  // Also those outside the page.
-  std::size_t step_name_count = max_step_name_count;
 };
 
 class PageBuilder {
  public:
-  PageBuilder(ApiCall& call, ListingFilter filter, ResourceFormatter formatter)
+  PageBuilder(ApiCall& call, PageQuery query, ResourceFormatter formatter)
       : call_(call.shared_from_this()),
-        context_(call.backend.context),
+        state_(call.backend.context.state),
         source_(call.resource_type->source),
-        filter_(std::move(filter)),
+        query_(std::move(query)),
         formatter_(std::move(formatter)),
         limit_(read_page_limit(call.query)),
         first_name_(std::max(
             parse_page_token(call.query.read_optional("page_token", parse_string).value_or("")),
-            QualifiedName{filter_.tenant, ""})),
-        next_name_(filter_.counts_matches ? QualifiedName{filter_.tenant, ""} : first_name_) {}
+            QualifiedName{query_.tenant, ""})),
+        next_name_(query_.counts_matches ? QualifiedName{query_.tenant, ""} : first_name_) {}
 
   // Returns false once it has responded.
   bool run_step() {
-    const std::size_t end_size = items_.size() + max_step_byte_count;
-    std::size_t name_count = 0;
-    bool is_interrupted = false;
-    source_.scan_names(context_.state, next_name_, [&](const QualifiedName& name) {
-      if (!filter_.tenant.empty() && name.tenant != filter_.tenant) return false;
-      if (++name_count > filter_.step_name_count || items_.size() > end_size) {
-        next_name_ = name;
-        is_interrupted = true;
-      } else if (const RecordMessage* record = find_match(name)) {
-        add_match(name, *record);
-      }
-      return !is_interrupted && (filter_.counts_matches || next_page_token_.is_null());
-    });
-    if (!is_interrupted) send_page();
-    return is_interrupted;
+    query_.filter.start_step();
+    step_end_size_ = items_.size() + max_step_byte_count;
+    step_name_count_ = 0;
+    is_interrupted_ = false;
+    const TunnelListIndex& index = call_->backend.tunnel_list_index;
+    if (const auto* tenants = index.find_tenants(call_->resource_type->noun)) {
+      scan_index(index, *tenants);
+    } else {
+      scan_source();
+    }
+    if (!is_interrupted_) send_page();
+    return is_interrupted_;
   }
 
  private:
-  void add_match(const QualifiedName& name, const RecordMessage& record) {
+  void scan_index(const TunnelListIndex& index, const TunnelListIndex::Tenants& tenants) {
+    const QualifiedName start = next_name_;
+    for (auto tenant = tenants.lower_bound(start.tenant); tenant != tenants.end(); ++tenant) {
+      const TunnelListIndex::IndexesByName& names = tenant->second;
+      for (auto entry = tenant->first == start.tenant ? names.lower_bound(start.name)
+                                                      : names.begin();
+           entry != names.end(); ++entry) {
+        if (!may_visit(tenant->first, entry->first)) return;
+        if (query_.filter.matches_name(tenant->first, entry->first) &&
+            query_.filter.matches_row(entry->second, index.get_row(entry->second))) {
+          add_match(tenant->first, entry->first);
+        }
+      }
+    }
+  }
+
+  void scan_source() {
+    source_.scan_names(state_, next_name_, [&](const QualifiedName& name) {
+      ++step_name_count_;
+      if (!may_visit(name.tenant, name.name)) return false;
+      if (!query_.filter.matches_name(name.tenant, name.name)) return true;
+      if (source_.has_names_without_record || query_.filter.has_field_filters()) {
+        const RecordMessage* record = source_.find_record(state_, name);
+        if (record == nullptr || !query_.filter.matches_record(*record)) return true;
+      }
+      add_match(name.tenant, name.name);
+      return true;
+    });
+  }
+
+  // Returns false if the page or the step ends before that name.
+  bool may_visit(const std::string& tenant, const std::string& name) {
+    if ((!query_.tenant.empty() && tenant != query_.tenant) ||
+        (!query_.counts_matches && !next_page_token_.is_null())) {
+      return false;
+    }
+    is_interrupted_ = query_.filter.get_step_cost() > max_step_cost ||
+                      step_name_count_ > max_step_name_count || items_.size() > step_end_size_;
+    if (is_interrupted_) next_name_ = {tenant, name};
+    return !is_interrupted_;
+  }
+
+  void add_match(const std::string& tenant, const std::string& name) {
     ++match_count_;
-    if (name < first_name_) {
-      if (++offset_ > limit_) previous_page_names_.pop_front();
-      previous_page_names_.push_back(name);
+    if (!next_page_token_.is_null()) return;
+    if (std::tie(tenant, name) < std::tie(first_name_.tenant, first_name_.name)) {
+      if (previous_page_names_.size() < limit_) previous_page_names_.emplace_back();
+      QualifiedName& slot = previous_page_names_[offset_++ % limit_];
+      slot.tenant = tenant;
+      slot.name = name;
     } else if (item_count_ < limit_ && items_.size() <= max_page_byte_count) {
       if (item_count_++ > 0) items_ += ',';
-      items_ += serialize_json(formatter_.describe_resource(name, record));
-    } else if (next_page_token_.is_null()) {
-      next_page_token_ = format_page_token(name);
+      const QualifiedName qualified_name{tenant, name};
+      items_ += serialize_json(formatter_.describe_resource(
+          qualified_name, *source_.find_record(state_, qualified_name)));
+    } else {
+      next_page_token_ = format_page_token({tenant, name});
     }
   }
 
   void send_page() {
     HttpResponse response = make_page_response(items_, next_page_token_);
-    if (filter_.counts_matches) {
+    if (query_.counts_matches) {
       const Json previous_token =
-          offset_ == 0 ? Json() : Json(format_page_token(previous_page_names_.front()));
+          offset_ == 0 ? Json()
+                       : Json(format_page_token(
+                             previous_page_names_[offset_ % previous_page_names_.size()]));
       response.body.insert(
           1, fmt::format(R"("total_count":{},"offset":{},"previous_page_token":{},)", match_count_,
                          offset_, serialize_json(previous_token)));
@@ -156,39 +138,29 @@ class PageBuilder {
     call_->send_response(std::move(response));
   }
 
-  [[nodiscard]] const RecordMessage* find_match(const QualifiedName& name) const {
-    if (!filter_.search_text.empty() &&
-        format_resource_name(name).find(filter_.search_text) == std::string::npos) {
-      return nullptr;
-    }
-    const RecordMessage* record = source_.find_record(context_.state, name);
-    if (record == nullptr) return nullptr;
-    for (const auto& [field, values] : filter_.field_values) {
-      if (!matches_filter(field->spec, field->get_value(*record, context_), values)) return nullptr;
-    }
-    return record;
-  }
-
   std::shared_ptr<ApiCall> call_;
-  const ControllerContext& context_;
+  const ClusterState& state_;
   const ResourceSource& source_;
-  ListingFilter filter_;
+  PageQuery query_;
   ResourceFormatter formatter_;
   std::size_t limit_;
   QualifiedName first_name_;
   QualifiedName next_name_;
+  std::size_t step_end_size_ = 0;
+  std::size_t step_name_count_ = 0;  // Those that source_ has supplied.
+  bool is_interrupted_ = false;
   std::size_t match_count_ = 0;
   std::size_t offset_ = 0;
-  std::deque<QualifiedName> previous_page_names_;
+  std::vector<QualifiedName> previous_page_names_;  // A ring of the last limit_ before the page.
   Json next_page_token_;
   std::size_t item_count_ = 0;
   std::string items_;
 };
 
-Expected<void> start_page(ApiCall& call, ListingFilter filter, ResourceFormatter formatter) {
-  if (filter.tenant.empty()) filter.tenant = call.principal.tenant;
-  const QualifiedName tenant{filter.tenant, ""};
-  const auto builder = std::make_shared<PageBuilder>(call, std::move(filter), std::move(formatter));
+Expected<void> start_page(ApiCall& call, PageQuery query, ResourceFormatter formatter) {
+  if (query.tenant.empty()) query.tenant = call.principal.tenant;
+  const QualifiedName tenant{query.tenant, ""};
+  const auto builder = std::make_shared<PageBuilder>(call, std::move(query), std::move(formatter));
   RETURN_IF_ERROR(call.finish_reading());
   if (!tenant.tenant.empty()) {
     RETURN_IF_ERROR(find_resource_type("tenant")->find_record(call.backend.context.state, tenant));
@@ -236,23 +208,10 @@ HttpResponse make_page_response(std::string_view items, const Json& next_page_to
 Expected<void> list_resources(ApiCall& call) {
   const ResourceType& type = *call.resource_type;
   const FieldSelection fields = select_visible_fields(type, call.principal);
-  ListingFilter filter{
-      call.resource.tenant,
-      absl::AsciiStrToLower(call.query.read_optional("search", parse_string).value_or(""))};
-  filter.counts_matches = call.query.read_optional("count", parse_boolean).value_or(false);
-  for (const ResourceField* field : fields) {
-    if (!field->spec.has_flag(FieldFlag::filter)) continue;
-    const auto texts = call.query.read_optional_list(field->spec.name, parse_string);
-    if (texts.empty()) continue;
-    ASSIGN_OR_RETURN(FilterValues values,
-                     parse_filter(field->spec, texts).map_error([&](Error error) {
-                       error.field = field->spec.name;
-                       return error;
-                     }));
-    filter.field_values.emplace_back(field, std::move(values));
-    if (is_identity_field(field->spec)) filter.step_name_count = max_step_identity_count;
-  }
-  return start_page(call, std::move(filter),
+  PageQuery query{call.resource.tenant, ListingFilter(call.backend.context)};
+  query.counts_matches = call.query.read_optional("count", parse_boolean).value_or(false);
+  RETURN_IF_ERROR(query.filter.read_query(call.query, fields));
+  return start_page(call, std::move(query),
                     {type, read_field_selection(call, fields), call.backend.context});
 }
 
@@ -275,7 +234,7 @@ Expected<void> export_resources(ApiCall& call) {
     entry.set_resource(format_resource_name({tenant, ""}));
     call.record_secret_read(std::move(entry));
   }
-  return start_page(call, {tenant}, std::move(formatter));
+  return start_page(call, {tenant, ListingFilter(call.backend.context)}, std::move(formatter));
 }
 
 }  // namespace ipsecgw

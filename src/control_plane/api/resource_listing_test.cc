@@ -82,5 +82,52 @@ TEST_F(ListFilterTest, UnknownAuthenticationIsRefused) {
   EXPECT_EQ(get_page("authentication", "pks")["field"], "authentication");
 }
 
+// The oracle is the unfiltered list, whose fields come from the records and not from the index.
+TEST_F(ListFilterTest, IndexedFiltersFollowPlacementsSessionsAndDeletions) {
+  SeededRandom choices(7);
+  ASSERT_EQ(AdminHarness::create_tunnels(40), 40);
+  const std::vector<std::pair<std::string, std::string>> filters{
+      {"state", "up"},         {"state", "down"},    {"state", "pending"},
+      {"state", "recovering"}, {"coverage", "full"}, {"node", "n0"},
+      {"node", "n2"},          {"network", "prod"},  {"network", "lan"}};
+  std::set<std::string> states;
+
+  for (std::uint32_t number = 0; number < 12; ++number) {
+    proto::SessionRecord session;
+    session.set_child_sa_count(choices.generate_integer<std::uint32_t>() % 2);
+    control_plane.put_record(&ClusterState::sessions, get_index(39 - number / 2), session);
+    ASSERT_TRUE(run_request(make_delete_tunnel({"acme", fmt::format("t{}", number)})));
+    ASSERT_TRUE(run_request(make_create_tunnel({.number = number, .network = {"acme", "lan"}})));
+    ASSERT_TRUE(run_request(make_move_tunnel({"acme", fmt::format("t{}", number + 20)}, "")));
+    control_plane.set_shards_paused(number >= 8);
+    if (number == 10) control_plane.fail_node(owners[2]);
+    loop.run_for(2s);
+
+    const Json tunnels = get_json(tunnels_path)["items"];
+    for (const Json& tunnel : tunnels) states.insert(tunnel["state"]);
+    for (const auto& [field, value] : filters) {
+      std::vector<std::string> expected_names;
+      for (const Json& tunnel : tunnels) {
+        if (tunnel[field] == value) expected_names.push_back(tunnel["name"]);
+      }
+      EXPECT_EQ(list_names(field, value), expected_names) << field << '=' << value;
+    }
+  }
+  EXPECT_THAT(states, ElementsAre("down", "pending", "recovering", "up"));
+}
+
+TEST_F(ListFilterTest, CountGivesTheOffsetAndThePreviousPage) {
+  ASSERT_EQ(AdminHarness::create_tunnels(10), 10);
+
+  const Json page = get_json(tunnels_path + "?count=true&limit=3&page_token=acme~t7");
+
+  EXPECT_EQ(page["total_count"], 10);
+  EXPECT_EQ(page["offset"], 7);
+  EXPECT_EQ(page["previous_page_token"], "acme~t4");
+  EXPECT_EQ(
+      get_json(tunnels_path + "?count=true&limit=3&page_token=acme~t2")["previous_page_token"],
+      "acme~t0");
+}
+
 }  // namespace
 }  // namespace ipsecgw

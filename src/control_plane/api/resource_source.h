@@ -11,13 +11,14 @@ namespace ipsecgw {
 using NameVisitor = absl::FunctionRef<bool(const QualifiedName&)>;
 
 struct ResourceSource {
-  // Visits names in ascending order, from start. They may include names without a record.
+  // Visits names in ascending order, from start.
   std::function<void(const ClusterState&, const QualifiedName& start, NameVisitor)> scan_names;
   // Returns null if the resource does not exist.
   std::function<const google::protobuf::Message*(const ClusterState&, const QualifiedName&)>
       find_record;
   // The resource must exist.
   std::function<StoreCondition(const ClusterState&, const QualifiedName&)> get_condition;
+  bool has_names_without_record = false;
 
   // Returns a source that has only the records for which predicate is true.
   template <typename Record>
@@ -27,7 +28,7 @@ struct ResourceSource {
       const auto* record = static_cast<const Record*>(find_any(state, name));
       return record != nullptr && predicate(*record) ? record : nullptr;
     };
-    return {scan_names, find_match, get_condition};
+    return {scan_names, find_match, get_condition, /*has_names_without_record=*/true};
   }
 };
 

@@ -55,7 +55,8 @@ struct ResourceType {
   OperationAccess lifecycle_access = OperationAccess::tenant;
   bool is_declarative = true;  // Apply and export cover it.
 
-  std::vector<std::string> columns;  // Of the CLI's table, after "tenant" and "name".
+  std::vector<std::string> columns;          // Of the CLI's table, after "tenant" and "name".
+  std::vector<std::string> creation_fields;  // What `create` prints after them. Empty means all.
   // For the CLI's help: a name such as "acme/office", and the options that follow it.
   std::string example_name;
   std::string creation_example;

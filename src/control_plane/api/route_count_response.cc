@@ -10,13 +10,19 @@ bool returns_route_count(const ApiOperation& operation) {
 }
 
 Expected<void> send_route_count(ApiCall& call) {
-  const auto* network = call.find_record<proto::NetworkRecord>().value_or(nullptr);
-  if (network == nullptr) return call.send_changed_resource();
-  HttpResponse response =
-      make_json_response(HttpStatus::ok, {{"tenant", network->tenant()},
-                                          {"name", network->name()},
-                                          {"route_count", network->routes_size()}});
-  response.rewritten_byte_count = network->ByteSizeLong();
+  const ClusterState& state = call.backend.context.state;
+  const auto vni = state.get_networks_by_name().find(call.resource);
+  if (vni == state.get_networks_by_name().end()) return call.send_changed_resource();
+  const proto::NetworkRecord& network = *state.networks.find_record(vni->second);
+  const Stored<proto::RouteEditsRecord>* edits = state.route_edits.find_entry(vni->second);
+  const std::int64_t route_count =
+      edits != nullptr ? edits->record.route_count() : network.routes_size();
+  HttpResponse response = make_json_response(
+      HttpStatus::ok,
+      {{"tenant", network.tenant()}, {"name", network.name()}, {"route_count", route_count}});
+  // Only the first of several edits causes another write of the network.
+  if (edits == nullptr || edits->create_revision == edits->mod_revision)
+    response.rewritten_byte_count = network.ByteSizeLong();
   call.send_response(std::move(response));
   return {};
 }

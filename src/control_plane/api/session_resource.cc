@@ -38,11 +38,17 @@ FieldTable<Tunnel> make_session_fields() {
                       }
                       return addresses;
                     });
-  fields.add_status(
-      {"authentication", FieldType::text, "How the user signed in", none, "password|certificate"},
-      [](const Tunnel& tunnel) {
-        return tunnel.remote_session().uses_password() ? "password" : "certificate";
-      });
+  fields.add_status({"authentication", FieldType::text, "How the user signed in", none,
+                     "password|certificate|radius"},
+                    [](const Tunnel& tunnel) {
+                      if (tunnel.remote_session().uses_radius()) return "radius";
+                      return tunnel.remote_session().uses_password() ? "password" : "certificate";
+                    });
+  fields.add_status({"groups", FieldType::text, "The user's at the sign-in", list},
+                    [](const Tunnel& tunnel) {
+                      const auto& groups = tunnel.remote_session().groups();
+                      return std::vector(groups.begin(), groups.end());
+                    });
   fields.add_status({"start_time", FieldType::text, "In RFC 3339 form"}, [](const Tunnel& tunnel) {
     return format_timestamp(tunnel.remote_session().start_unix_milliseconds());
   });

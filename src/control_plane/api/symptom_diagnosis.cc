@@ -30,6 +30,9 @@ constexpr auto drop_explanations = std::to_array<DropExplanation>({
      "their addresses have no child SA, or are outside the tunnel's remote_prefixes or the "
      "network's selectors"},
     {"no_route", "failed", "the network has no route to their destination"},
+    {"no_source_route", "failed",
+     "the device announces no accepted route to their source, or a configured route has it"},
+    {"host_rate_limit", "unknown", "BGP segments arrived too fast, and TCP repeats them"},
     {"above_peak_rate", "failed", "raise the peak_rate of the tunnel or its tenant"},
     {"above_fair_share", "failed", "raise the tunnel's committed_rate"},
     {"authentication_failed", "failed", "they were corrupted on the path, or forged"},
@@ -49,7 +52,7 @@ std::int64_t get_completeness_time(const proto::TunnelTraffic& totals, std::size
                                    WallTime wall_time) {
   const auto byte_count = static_cast<std::int64_t>(tunnel_count * totals.ByteSizeLong());
   const std::int64_t write_delay_milliseconds =
-      1000 * byte_count / TrafficCollector::max_written_bytes_per_second;
+      1000 * byte_count / TrafficCollector::get_written_bytes_per_second(tunnel_count);
   return std::max<std::int64_t>(totals.unix_milliseconds(),
                                 wall_time.time_since_epoch() / 1ms - write_delay_milliseconds);
 }
@@ -72,6 +75,7 @@ Finding check_recent_events(const nlohmann::json& events, WallTime wall_time) {
         kind == "child_created") {
       break;
     }
+    if (kind.starts_with("bgp_")) continue;  // The leg `bgp` says whether that still holds.
     const nlohmann::json& advice = event->at("advice");
     if (!advice.is_string() && kind != "negotiation_failed") continue;
     return {"failed", fmt::format("{} at {}: {}.{}", kind, event->value("last_time", ""),
@@ -111,8 +115,7 @@ Finding check_recent_drops(const proto::TunnelTraffic& totals, std::size_t tunne
     detail += fmt::format(" Earlier drops have ended: {}.", fmt::join(ended_causes, "; "));
   // Every network has such drops, if only of multicast packets.
   if (has_unrouted_packets)
-    detail +=
-        " The network also sent packets to addresses that are in no tunnel's remote_prefixes.";
+    detail += " The network also sent packets to addresses to which no tunnel has a route.";
   return {status, std::move(detail)};
 }
 

@@ -3,10 +3,12 @@
 #include <fmt/ranges.h>
 
 #include "control_plane/api/api_call.h"
+#include "control_plane/api/bgp_diagnosis.h"
 #include "control_plane/api/fields/tunnel_status_fields.h"
 #include "control_plane/api/mtu_diagnosis.h"
 #include "control_plane/api/symptom_diagnosis.h"
 #include "control_plane/api/tunnel_events.h"
+#include "control_plane/store/bgp_settings.h"
 #include "control_plane/store/traffic_records.h"
 #include "shared/common/proto_conversion.h"
 
@@ -67,6 +69,7 @@ class Diagnosis {
     add_check("device_mtu", device_mtu_);
     add_check("vtep_mtu", vtep_mtu_);
     add_check("selectors", check_selectors(state_, tunnel_.index()));
+    if (has_bgp(tunnel_)) add_check("bgp", check_bgp_session(state_, tunnel_));
     const WallTime wall_time = context_.loop.get_wall_time();
     add_check("events", check_recent_events(
                             list_tunnel_events(context_, tunnel_.index()).at("events"), wall_time));
@@ -154,7 +157,7 @@ class Diagnosis {
     // Some VTEPs answer neither probe, so silence is a failure only with further evidence.
     const bool is_one_way = totals_.inbound_packets() > 0 && totals_.outbound_packets() == 0;
     return {
-        is_one_way || silent_vteps.size() < macs_by_vtep_.size() ? "failed" : "unknown",
+        is_one_way ? "failed" : "unknown",
         fmt::format("No answer from {}{}. Check the route's vtep, and that the VTEP has VNI {} "
                     "and sends to the network's vxlan_address.",
                     fmt::join(silent_vteps, ", "),

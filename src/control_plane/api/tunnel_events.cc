@@ -23,6 +23,9 @@ constexpr std::string_view reconnection_advice =
     "times "
     "out. Restarting its connection ends the wait.";
 
+constexpr std::string_view disabled_tunnel_advice =
+    "The tunnel is disabled. `tunnel update --disabled false` lets its device connect again.";
+
 struct Advice {
   std::string_view cause;  // An event's kind, or the IKE notification that starts its message.
   std::string_view text;
@@ -39,6 +42,7 @@ constexpr auto advice_table = std::to_array<Advice>({
     {"ml_kem_missing",
      "Make the device offer ML-KEM-768 or ML-KEM-1024 as its one additional key exchange for IKE, "
      "or set post_quantum to preferred."},
+    {"tunnel_disabled", disabled_tunnel_advice},
     {"ikev1", "Set the device to IKEv2."},
     {"unexpected_certificate",
      "Make the device use the pre-shared key, or set the tunnel's authentication to certificate."},
@@ -56,6 +60,14 @@ constexpr auto advice_table = std::to_array<Advice>({
     {"reconnection_timeout", "Restart the device's connection, which may still use the old SAs."},
     {"routes_withdrawn",
      "Check the device and its link. Other tunnels carry its prefixes meanwhile."},
+    {"bgp_closed",
+     "If the session stays down, compare the device's AS numbers, neighbor address and hold time "
+     "with `tunnel device-config`."},
+    {"bgp_prefix_limit", "Announce fewer prefixes, or raise the tunnel's bgp_max_prefixes."},
+    {"bgp_route_rejected",
+     "Stop announcing the prefix, or change the tunnel's bgp_allowed_prefixes. `tunnel routes` "
+     "lists refused routes."},
+    {"bgp_malformed_update", "Check the attributes that the device sets on its routes."},
     {"certificate_expired", "Renew that certificate, or correct the clock of its authority."},
     {"certificate_revoked", "Give the device a new certificate."},
     {"revocation_list_stale",
@@ -96,6 +108,25 @@ constexpr auto sign_in_advice_table = std::to_array<Advice>({
     {"access_denied", "Check is_revoked, networks and has_password in `user show`."},
     {"too_many_failures", "Wait one minute, and then sign in with the right password."},
     {"eap_failed", "Make the laptop use EAP-MSCHAPv2, as `user device-config` does."},
+    {"radius_timeout",
+     "Check that the server runs, that it has the endpoint's service_address as a client with the "
+     "same secret, and that its router sends the address pool to the gateway. A push approval must "
+     "arrive within radius_timeout."},
+    {"radius_rejected", "The server's log has the reason."},
+    {"radius_invalid_reply",
+     "Make the server use an EAP method that provides keys, such as MSCHAPv2, PEAP or TLS, and "
+     "check its reply attributes."},
+    {"radius_busy", "Check that the server answers. The laptop repeats its request."},
+    {"radius_accounting_failed",
+     "Enable accounting on the port after the server's own, or set radius_accounting to false."},
+    {"radius_request_discarded",
+     "Check the server's secret for Disconnect-Requests, and its clock."},
+    {"no_group",
+     "Give the user a group, which a RADIUS server sends as Class or Filter-Id, or add the group "
+     "to "
+     "the endpoint's group_routes."},
+    {"authentication_expired",
+     "The RADIUS server's Session-Timeout or the user's certificate ended. Sign in again."},
     {"address_not_requested", "Make the laptop request a virtual IP address."},
     {"no_address", "Add to the endpoint's address_pools, or end a session with `session delete`."},
     {"too_many_sessions",
@@ -150,6 +181,7 @@ Json list_tunnel_events(const ControllerContext& context, TunnelIndex index) {
   Json advice = events.empty() && tunnel_state == "down" ? Json(silent_device_advice) : Json();
   if (coverage == "partial") advice = describe_missing_selectors(state, index);
   if (find_reconnection(state, index) != nullptr) advice = reconnection_advice;
+  if (state.tunnels.find_record(index)->is_disabled()) advice = disabled_tunnel_advice;
   return Json{{"state", tunnel_state},
               {"coverage", coverage},
               {"advice", advice},

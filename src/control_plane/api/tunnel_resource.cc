@@ -1,7 +1,10 @@
 #include "control_plane/api/tunnel_resource.h"
 
+#include <fmt/format.h>
+
 #include "control_plane/api/api_call.h"
 #include "control_plane/api/certificate_fields.h"
+#include "control_plane/api/fields/bgp_fields.h"
 #include "control_plane/api/fields/gateway_id_field.h"
 #include "control_plane/api/fields/prefix_lists.h"
 #include "control_plane/api/fields/psk_fields.h"
@@ -9,13 +12,16 @@
 #include "control_plane/api/fields/tunnel_policy_fields.h"
 #include "control_plane/api/fields/tunnel_session_fields.h"
 #include "control_plane/api/fields/tunnel_status_fields.h"
+#include "control_plane/api/route_actions.h"
 #include "control_plane/api/tunnel_diagnosis.h"
 #include "control_plane/api/tunnel_events.h"
 #include "control_plane/device_config/device_template.h"
 #include "control_plane/device_config/libreswan_config.h"
 #include "control_plane/device_config/swanctl_config.h"
+#include "control_plane/device_config/tunnel_interface.h"
 #include "control_plane/ike/encoding/identity.h"
 #include "control_plane/store/tunnel_secrets.h"
+#include "shared/common/printable_text.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -49,6 +55,17 @@ void set_remote_prefixes(Tunnel& tunnel, const std::vector<IpPrefix>& prefixes, 
 
 Json get_remote_prefixes(const Tunnel& tunnel) { return format_prefixes(tunnel.remote_prefixes()); }
 
+Expected<std::string> parse_description(std::string_view text) {
+  constexpr std::size_t max_size = 256;
+  std::string description(trim_whitespace(text));
+  if (description.size() <= max_size && escape_control_characters(description) == description) {
+    return description;
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    "expected one line of at most {} bytes without control characters, got {}",
+                    max_size, quote_text(text));
+}
+
 FieldTable<Tunnel> make_tunnel_fields() {
   FieldTable<Tunnel> fields;
   fields.add_setting({"network", FieldType::text, "A network of the same tenant",
@@ -59,11 +76,13 @@ FieldTable<Tunnel> make_tunnel_fields() {
       "peer_id", ike::Identity::parse,
       [](Tunnel& tunnel, const ike::Identity& id) { *tunnel.mutable_peer_id() = id.to_proto(); },
       [](const Tunnel& tunnel) { return ike::to_string(tunnel.peer_id()); });
-  fields.add_list_setting({"remote_prefixes", FieldType::text, "Addresses behind the device",
-                           required, "PREFIX", nullptr, "--remote-prefix"},
-                          "remote_prefixes", {1, max_prefix_count}, IpPrefix::parse,
+  fields.add_list_setting({"remote_prefixes", FieldType::text,
+                           "Addresses behind the device. Required without bgp_peer_as", none,
+                           "PREFIX", nullptr, "--remote-prefix"},
+                          "remote_prefixes", {0, max_prefix_count}, IpPrefix::parse,
                           set_remote_prefixes, get_remote_prefixes);
   add_inside_addresses_field(fields);
+  add_bgp_fields(fields);
   add_gateway_id_field(fields, GatewayIdKind::tunnel);
   add_tunnel_policy_fields(
       fields, /*default_child_lifetime_seconds=*/3600,
@@ -71,6 +90,17 @@ FieldTable<Tunnel> make_tunnel_fields() {
   add_certificate_fields(fields);
   add_tunnel_session_fields(fields);
   add_psk_fields(fields);
+  fields.add_setting(
+      {"description", FieldType::text, "One line for people, or empty for none", nullable},
+      "description", parse_description,
+      [](Tunnel& tunnel, const std::string& text) { tunnel.set_description(text); },
+      [](const Tunnel& tunnel) {
+        return make_nullable(!tunnel.description().empty(), tunnel.description());
+      });
+  fields.add_setting({"is_disabled", FieldType::boolean,
+                      "true ends its SAs and ignores its device. It keeps its commitment", none, "",
+                      false, "--disabled"},
+                     "is_disabled", parse_boolean, &Tunnel::set_is_disabled, &Tunnel::is_disabled);
   add_tunnel_status_fields(fields);
   return fields;
 }
@@ -122,6 +152,28 @@ Expected<void> move_tunnel(ApiCall& call) {
   });
 }
 
+Expected<void> reset_tunnel(ApiCall& call) {
+  ASSIGN_OR_RETURN(const Tunnel* tunnel, call.find_record<Tunnel>());
+  proto::AdminRequest request;
+  const UpdateDraft draft = begin_tunnel_update(request, *tunnel);
+  // Concurrent resets may be applied in any order. A later one still exceeds each of them.
+  static_cast<Tunnel*>(draft.record)
+      ->set_reset_count(std::max<std::uint64_t>(tunnel->reset_count() + 1,
+                                                call.backend.context.state.get_revision()));
+  draft.paths->Add("reset_count");
+  *request.mutable_audit_entry() = call.make_audit_entry("");
+  return call.submit_change(std::move(request), &ApiCall::send_changed_resource);
+}
+
+ResourceAction make_reset_action() {
+  return {.name = "reset",
+          .method = "POST",
+          .summary = "End its SAs, so that the device or the gateway connects anew",
+          .access = OperationAccess::tenant,
+          .handler = reset_tunnel,
+          .example = "acme/office"};
+}
+
 Expected<void> get_events(ApiCall& call) {
   ASSIGN_OR_RETURN(const Tunnel* tunnel, call.find_record<Tunnel>());
   return call.send_json(list_tunnel_events(call.backend.context, tunnel->index()));
@@ -140,7 +192,7 @@ Expected<void> get_device_config(ApiCall& call) {
   RETURN_IF_ERROR(call.finish_reading());
   const ControllerContext& context = call.backend.context;
   ASSIGN_OR_RETURN(const Tunnel* tunnel, call.find_record<Tunnel>());
-  const proto::NetworkRecord& network = *context.state.networks.find_record(tunnel->vni());
+  const proto::NetworkRecord& network = context.state.find_edited_network(tunnel->vni())->record;
   const auto* group = context.state.frontend_groups.find_record(network.frontend_group());
   if (group == nullptr) {
     return make_error(ErrorCode::failed_precondition,
@@ -150,21 +202,24 @@ Expected<void> get_device_config(ApiCall& call) {
   ASSIGN_OR_RETURN(const SecretBytes psk, decrypt_psk(context.master_key, *tunnel));
   ASSIGN_OR_RETURN(const SecretBytes ppk, decrypt_ppk(context.master_key, *tunnel));
   const proto::TenantRecord& tenant = *context.state.tenants.find_record(tunnel->tenant());
-  const ike::TunnelSelectors selectors =
-      ike::make_tunnel_selectors(*tunnel, ike::list_selector_prefixes(network),
-                                 context.state.get_transit_prefixes().get_prefixes(network));
+  const std::vector<IpPrefix> prefixes = ike::list_selector_prefixes(network);
+  const auto& transit_prefixes = context.state.get_transit_prefixes().get_prefixes(network);
+  auto selectors = ike::make_tunnel_selectors(*tunnel, prefixes, transit_prefixes);
+  auto policy_selectors = make_policy_selectors(*tunnel, prefixes, transit_prefixes);
+  ike::add_service_selector(network, *tunnel, selectors);
+  ike::add_service_selector(network, *tunnel, policy_selectors);
   if (device == "libreswan") {
     ASSIGN_OR_RETURN(const std::string content,
-                     render_libreswan_config(tenant, *tunnel, selectors, *group, psk));
+                     render_libreswan_config(tenant, *tunnel, policy_selectors, *group, psk));
     return call.send_json(
         {{"device", "libreswan"},
          {"file_name", fmt::format("{}-{}.conf", tunnel->tenant(), tunnel->name())},
          {"content", content}});
   }
   if (device != "strongswan") {
-    ASSIGN_OR_RETURN(
-        const DeviceFile file,
-        render_device_template(device, {tenant, *tunnel, selectors, *group, psk, ppk}));
+    ASSIGN_OR_RETURN(const DeviceFile file,
+                     render_device_template(device, {tenant, network, *tunnel, selectors,
+                                                     policy_selectors, *group, psk, ppk}));
     return call.send_json(
         {{"device", device}, {"file_name", file.file_name}, {"content", file.content}});
   }
@@ -236,8 +291,11 @@ ResourceType make_tunnel_type() {
           .begin_update = begin_tunnel_update,
           .request_deletion = request_tunnel_deletion,
           .actions = {make_move_action(example_name), make_device_config_action(),
-                      make_events_action(example_name), make_diagnose_action(example_name)},
+                      make_events_action(example_name), make_diagnose_action(example_name),
+                      make_tunnel_routes_action(), make_reset_action()},
           .columns = {"state", "coverage", "node", "network", "committed_rate", "remote_prefixes"},
+          .creation_fields = {"network", "state", "peer_id", "gateway_id", "gateway_address",
+                              "remote_prefixes", "committed_rate"},
           .example_name = example_name,
           .creation_example =
               "--network prod --peer-id office.acme.example \\\n"

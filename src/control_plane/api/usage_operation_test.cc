@@ -391,6 +391,18 @@ TEST_F(UsageTest, HourIsNotFinalWhileANodeHasTrafficOfIt) {
   EXPECT_THAT(summarize_items(list_new_entries()), ElementsAre("0 acme/office 10"));
 }
 
+// measure_store_writes omits this record.
+TEST_F(UsageTest, IdleClusterWritesTheUsageStatusOnceAnHour) {
+  loop_.run_for(30min);
+  int write_count = 0;
+  const auto subscription =
+      state_.usage_status.add_listener([&](const auto&... /*change*/) { ++write_count; });
+
+  loop_.run_for(2h);
+
+  EXPECT_EQ(write_count, 2);
+}
+
 TEST_F(UsageTest, StepsOfTheSchedulersClockChangeNoRecord) {
   const auto office = create_tunnel(1, {"acme", "office"});
   for (const std::uint64_t packet_count : {100, 200}) {

@@ -20,8 +20,8 @@ using enum FieldFlag;
 constexpr ListSizeRange network_count_range{1, 64};
 constexpr std::size_t min_password_size = 8;
 constexpr std::size_t password_hash_size = 16;
-// A revocation and the ends of all the user's sessions fit in one transaction.
-constexpr IntegerParser<std::uint32_t> parse_max_sessions{1, 32};
+constexpr IntegerParser<std::uint32_t> parse_max_sessions{1, max_sessions_limit};
+constexpr ListSizeRange group_count_range{0, 64};
 
 // Unlike the names of other resources, it may be a user principal name or an e-mail address.
 Expected<std::string> parse_user_name(std::string_view text) {
@@ -100,6 +100,14 @@ FieldTable<User> make_user_fields() {
         for (const auto& name : std::set(names.begin(), names.end())) user.add_networks(name);
       },
       [](const User& user) { return std::vector(user.networks().begin(), user.networks().end()); });
+  fields.add_list_setting(
+      {"groups", FieldType::text, "They select an endpoint's group_routes", none, "NAME", nullptr,
+       "--group"},
+      "groups", group_count_range, parse_group_name,
+      [](User& user, const std::vector<std::string>& names) {
+        for (const auto& name : std::set(names.begin(), names.end())) user.add_groups(name);
+      },
+      [](const User& user) { return std::vector(user.groups().begin(), user.groups().end()); });
   fields.add_setting(
       {"password", FieldType::text, "For EAP-MSCHAPv2, or empty for none", secret | hashed},
       "encrypted_password_hash", parse_string, set_password, get_password_hash);
@@ -119,10 +127,11 @@ FieldTable<User> make_user_fields() {
       [](const User& user) {
         return make_nullable(user.has_certificate_id(), ike::to_string(user.certificate_id()));
       });
-  fields.add_setting(
-      {"max_sessions", FieldType::integer,
-       "From 1 to 32. One more sign-in is refused while all are connected", none, "", 4},
-      "max_sessions", parse_max_sessions, &User::set_max_sessions, &User::max_sessions);
+  fields.add_setting({"max_sessions", FieldType::integer,
+                      "From 1 to 32. One more sign-in is refused while all are connected", none, "",
+                      default_max_sessions},
+                     "max_sessions", parse_max_sessions, &User::set_max_sessions,
+                     &User::max_sessions);
   fields.add_setting(
       {"is_revoked", FieldType::boolean, "true ends the user's sessions and refuses every sign-in",
        none, "", false, "--revoked"},
@@ -159,10 +168,51 @@ constexpr std::array<ClientDevice, 3> client_devices{
      {"apple", "mobileconfig", render_apple_profile},
      {"windows", "ps1", render_windows_profile}}};
 
-Expected<void> get_client_profile(ApiCall& call) {
-  const ClientDevice& device = client_devices.at(call.query.read_required(
+const ClientDevice& read_client_device(ApiCall& call) {
+  return client_devices.at(call.query.read_required(
       "device", EnumParser<std::size_t>{
                     {client_devices[0].name, client_devices[1].name, client_devices[2].name}}));
+}
+
+Expected<void> send_client_profile(ApiCall& call, const ClientDevice& device,
+                                   const ClientProfile& profile) {
+  ASSIGN_OR_RETURN(const std::string content, device.render_profile(profile));
+  return call.send_json(
+      {{"device", device.name},
+       {"file_name", fmt::format("{}.{}", profile.get_connection_name(), device.file_extension)},
+       {"content", content}});
+}
+
+Expected<void> get_radius_profile(ApiCall& call) {
+  const ClientDevice& device = read_client_device(call);
+  User user;
+  user.set_name(call.query.read_required("user", parse_user_name));
+  if (const auto group = call.query.read_optional("group", parse_group_name))
+    user.add_groups(*group);
+  const bool uses_eap_tls =
+      call.query.read_optional("authentication",
+                               EnumParser<std::size_t>{{"password", "eap-tls"}}) == 1U;
+  RETURN_IF_ERROR(call.finish_reading());
+  ASSIGN_OR_RETURN(const auto* endpoint, call.find_record<proto::RemoteEndpointRecord>());
+  if (endpoint->radius_servers().empty()) {
+    return make_error(ErrorCode::failed_precondition,
+                      "endpoint '{}' has no radius_servers; a local user's profile is from `user "
+                      "device-config`",
+                      endpoint->name());
+  }
+  if (uses_eap_tls && device.render_profile != render_strongswan_profile) {
+    return make_field_error(ErrorCode::invalid_argument, "authentication",
+                            "only the strongswan profile has eap-tls");
+  }
+  user.set_tenant(endpoint->tenant());
+  ASSIGN_OR_RETURN(ClientProfile profile,
+                   ClientProfile::create_for_endpoint(call.backend.context.state, user, *endpoint));
+  profile.uses_eap_tls = uses_eap_tls;
+  return send_client_profile(call, device, profile);
+}
+
+Expected<void> get_client_profile(ApiCall& call) {
+  const ClientDevice& device = read_client_device(call);
   const auto network = call.query.read_optional("network", parse_resource_name);
   const auto method = call.query.read_optional(
       "authentication", EnumParser<SignInMethod>{{"password", "certificate"}});
@@ -173,11 +223,7 @@ Expected<void> get_client_profile(ApiCall& call) {
   ASSIGN_OR_RETURN(ClientProfile profile,
                    ClientProfile::create(call.backend.context.state, *user, network, method));
   profile.key_type = key_type.value_or(ClientKeyType::rsa);
-  ASSIGN_OR_RETURN(const std::string content, device.render_profile(profile));
-  return call.send_json(
-      {{"device", device.name},
-       {"file_name", fmt::format("{}.{}", profile.get_connection_name(), device.file_extension)},
-       {"content", content}});
+  return send_client_profile(call, device, profile);
 }
 
 ResourceAction make_client_profile_action() {
@@ -200,6 +246,19 @@ ResourceAction make_client_profile_action() {
 }
 
 }  // namespace
+
+ResourceAction make_radius_profile_action() {
+  ResourceAction action = make_client_profile_action();
+  action.summary = "Print the profile for the laptop of a RADIUS server's user";
+  action.handler = get_radius_profile;
+  action.parameters = {
+      action.parameters.front(),
+      {"user", FieldType::text, "The name that the server knows", required, "NAME"},
+      {"group", FieldType::text, "The user's group, whose routes windows lists", none, "NAME"},
+      {"authentication", FieldType::text, "Default: password", none, "password|eap-tls"}};
+  action.example = "acme/prod --user alice@retail.example --device apple > acme-prod.mobileconfig";
+  return action;
+}
 
 ResourceType make_user_type() {
   return {.noun = "user",

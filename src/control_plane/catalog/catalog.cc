@@ -6,7 +6,9 @@
 #include "control_plane/catalog/not_found_error.h"
 #include "control_plane/catalog/record_rules.h"
 #include "control_plane/ike/encoding/identity.h"
+#include "control_plane/store/bgp_settings.h"
 #include "control_plane/store/gateway_id.h"
+#include "control_plane/store/route_edits.h"
 #include "control_plane/store/verified_identities.h"
 #include "shared/common/nested_prefixes.h"
 #include "shared/common/proto_conversion.h"
@@ -53,6 +55,27 @@ Expected<void> check_gateway_name(const proto::TenantRecord& tenant) {
                           ike::to_string(names[0]));
 }
 
+// The gateway accepts whatever a BGP tunnel's child SAs cover, so only a handshake widens them.
+bool widens_bgp_selectors(const proto::TunnelRecord& previous, const proto::TunnelRecord& tunnel) {
+  const auto is_new_family = [&](const proto::InsideAddress& inside) {
+    return std::ranges::none_of(previous.inside_addresses(), [&](const auto& other) {
+      return other.address().size() == inside.address().size();
+    });
+  };
+  return has_bgp(tunnel) &&
+         (!has_bgp(previous) || std::ranges::any_of(tunnel.inside_addresses(), is_new_family));
+}
+
+Expected<void> check_distinct_as_numbers(const proto::NetworkRecord& network,
+                                         const proto::TunnelRecord& tunnel,
+                                         std::string_view field) {
+  if (tunnel.bgp_peer_as() != get_bgp_local_as(network)) return {};
+  return make_field_error(ErrorCode::invalid_argument, field,
+                          "{} would be both the network's bgp_local_as and the bgp_peer_as of "
+                          "tunnel '{}', and the gateway speaks only external BGP",
+                          tunnel.bgp_peer_as(), tunnel.name());
+}
+
 }  // namespace
 
 void preserve_packet_size(const proto::Rate& original, const proto::Rate& values,
@@ -83,10 +106,7 @@ void Catalog::load_network(const proto::NetworkRecord& record) {
   vnis_[{record.tenant(), record.name()}] = record.vni();
   Network& network = networks_[record.vni()];
   network.record = record;
-  network.route_prefixes.clear();
-  for (const proto::VxlanRoute& route : record.routes()) {
-    network.route_prefixes.insert(to_ip_prefix(route.prefix()));
-  }
+  network.routes = NetworkRoutes(record);
 }
 
 void Catalog::load_tunnel(const proto::TunnelRecord& record) {
@@ -99,6 +119,41 @@ void Catalog::load_tunnel(const proto::TunnelRecord& record) {
   const QualifiedName name{record.tenant(), record.name()};
   if (tunnels_.contains(name)) extract_tunnel(name);
   insert_tunnel(record);
+}
+
+void Catalog::unload_tenant(const std::string& name) {
+  tenants_.at(name).record.Clear();
+  erase_unused_tenant(name);
+}
+
+void Catalog::unload_network(const proto::NetworkRecord& record) {
+  vnis_.erase({record.tenant(), record.name()});
+  Network& network = networks_.at(record.vni());
+  network.record.Clear();
+  network.routes = {};
+  erase_unused_network(record.vni());
+}
+
+void Catalog::unload_tunnel(const proto::TunnelRecord& record) {
+  indexes_.release_index(record.index(), /*tenant=*/"");
+  deleted_indexes_.erase(record.index());
+  const auto tunnel = tunnels_.find({record.tenant(), record.name()});
+  if (tunnel == tunnels_.end() || tunnel->second.index() != record.index()) return;
+  extract_tunnel({record.tenant(), record.name()});
+  erase_unused_tenant(record.tenant());
+  erase_unused_network(record.vni());
+}
+
+void Catalog::erase_unused_tenant(const std::string& name) {
+  const Tenant& tenant = tenants_.at(name);
+  if (!tenant.record.name().empty() || tenant.usage.tunnel_count > 0) return;
+  tenants_.erase(name);
+  indexes_.remove_tenant(name);
+}
+
+void Catalog::erase_unused_network(Vni vni) {
+  const Network& network = networks_.at(vni);
+  if (network.record.vni() == 0 && network.tunnels.empty()) networks_.erase(vni);
 }
 
 Expected<Change> Catalog::create_tenant(const proto::TenantRecord& tenant,
@@ -182,36 +237,79 @@ Expected<Change> Catalog::update_network(
     const proto::UpdateNetworkRequest& request,
     absl::FunctionRef<Expected<void>(const proto::NetworkRecord&)> admit_group) {
   ASSIGN_OR_RETURN(const Vni vni, find_vni({request.network().tenant(), request.network().name()}));
-  const Network& network = networks_.at(vni);
+  Network& network = networks_.at(vni);
+  proto::NetworkRecord original = network.record;
+  apply_route_edits(network.routes.get_edits(), original);
   ASSIGN_OR_RETURN(const proto::NetworkRecord record,
-                   replace_fields(network.record, request.network(), request.paths()));
-  for (const proto::VxlanRoute& route : record.routes()) {
-    const auto entry = network.tunnels_by_remote_prefix.find(to_ip_prefix(route.prefix()));
-    if (entry == network.tunnels_by_remote_prefix.end()) continue;
-    return make_field_error(ErrorCode::already_exists, "routes",
-                            "{} is also a remote prefix of a tunnel of the network",
-                            to_ip_prefix(route.prefix()).to_string());
+                   replace_fields(std::move(original), request.network(), request.paths()));
+  RETURN_IF_ERROR(check_routes(network, record.routes()));
+  if (record.bgp_local_as() != network.record.bgp_local_as()) {
+    for (const auto& [index, tunnel] : network.tunnels) {
+      RETURN_IF_ERROR(check_distinct_as_numbers(record, *tunnel, "bgp_local_as"));
+    }
   }
   if (record.frontend_group() != network.record.frontend_group() ||
       record.allows_transit() != network.record.allows_transit()) {
     RETURN_IF_ERROR(admit_group(record));
   }
   load_network(record);
+  return store_network(network);
+}
+
+Expected<void> Catalog::check_routes(const Network& network, const RouteMessages& routes) {
+  for (const proto::VxlanRoute& route : routes) {
+    if (!network.tunnels_by_remote_prefix.contains(to_ip_prefix(route.prefix()))) continue;
+    return make_field_error(ErrorCode::already_exists, "routes",
+                            "{} is also a remote prefix of a tunnel of the network",
+                            to_ip_prefix(route.prefix()).to_string());
+  }
+  return {};
+}
+
+Expected<Change> Catalog::change_routes(const proto::ChangeRoutesRequest& request, bool may_defer) {
+  constexpr std::size_t max_edit_count = 256;
+  ASSIGN_OR_RETURN(const Vni vni, find_vni({request.network().tenant(), request.network().name()}));
+  Network& network = networks_.at(vni);
+  RETURN_IF_ERROR(network.routes.check_change(request));
+  RETURN_IF_ERROR(check_routes(network, request.added_routes()));
+  network.routes.apply_change(request);
+  if (!may_defer || network.routes.count_edits() > max_edit_count) {
+    network.routes.merge_edits(network.record);
+    return store_network(network);
+  }
+  network.has_stored_edits = true;
   Change change;
-  state_.networks.add_put(change.transaction, vni, record);
+  state_.route_edits.add_put(change.transaction, vni, network.routes.get_edits());
+  return change;
+}
+
+std::optional<Change> Catalog::merge_route_edits(Vni vni) {
+  const auto entry = networks_.find(vni);
+  if (entry == networks_.end() || !entry->second.has_stored_edits) return std::nullopt;
+  entry->second.routes.merge_edits(entry->second.record);
+  return store_network(entry->second);
+}
+
+Change Catalog::store_network(Network& network) {
+  const Vni vni = network.record.vni();
+  Change change;
+  state_.networks.add_put(change.transaction, vni, network.record);
+  if (std::exchange(network.has_stored_edits, false))
+    state_.route_edits.add_delete(change.transaction, vni);
   return change;
 }
 
 Expected<Change> Catalog::delete_network(const QualifiedName& name) {
   ASSIGN_OR_RETURN(const Vni vni, find_vni(name));
-  const auto& tunnels = networks_.at(vni).tunnels_by_remote_prefix;
+  const auto& tunnels = networks_.at(vni).tunnels;
   if (!tunnels.empty()) {
     return make_error(ErrorCode::failed_precondition, "network '{}/{}' still has tunnel '{}'",
                       name.tenant, name.name, tunnels.begin()->second->name());
   }
+  Change change;
+  if (networks_.at(vni).has_stored_edits) state_.route_edits.add_delete(change.transaction, vni);
   vnis_.erase(name);
   networks_.erase(vni);
-  Change change;
   state_.networks.add_delete(change.transaction, vni);
   return change;
 }
@@ -257,6 +355,8 @@ Expected<proto::TunnelRecord> Catalog::prepare_update(const proto::UpdateTunnelR
                    replace_fields(tunnels_.at(name), request.tunnel(), request.paths()));
   preserve_packet_size(tunnels_.at(name).committed_rate(), request.tunnel().committed_rate(),
                        *tunnel.mutable_committed_rate());
+  if (widens_bgp_selectors(tunnels_.at(name), tunnel))
+    tunnel.set_reset_count(tunnel.reset_count() + 1);
   RETURN_IF_ERROR(check_replacement(tunnel));
   return tunnel;
 }
@@ -299,7 +399,7 @@ Expected<void> Catalog::check_remote_prefix(const Network& network,
                                             const proto::TunnelRecord& tunnel,
                                             const IpPrefix& prefix) {
   constexpr std::size_t max_sharing_tunnel_count = 8;
-  if (network.route_prefixes.contains(prefix)) {
+  if (network.routes.get_vteps().contains(prefix)) {
     return make_field_error(ErrorCode::already_exists, "remote_prefixes",
                             "{} is also the prefix of a route of the network", prefix.to_string());
   }
@@ -320,17 +420,29 @@ Expected<void> Catalog::check_remote_prefix(const Network& network,
   return {};
 }
 
+Expected<void> Catalog::check_bgp_settings(const Network& network,
+                                           const proto::TunnelRecord& tunnel) {
+  if (!has_bgp(tunnel)) return {};
+  RETURN_IF_ERROR(check_distinct_as_numbers(network.record, tunnel, "bgp_peer_as"));
+  const std::uint32_t quota = get_bgp_prefix_quota(tunnel);
+  if (network.reserved_bgp_prefix_count + quota <= network_bgp_prefix_quota) return {};
+  return make_field_error(ErrorCode::quota_exceeded, "bgp_max_prefixes",
+                          "is {}, and the network's other tunnels reserve {} of its {} learned "
+                          "prefixes; lower it here or on another tunnel",
+                          quota, network.reserved_bgp_prefix_count, network_bgp_prefix_quota);
+}
+
 Expected<void> Catalog::check_endpoint(const proto::RemoteEndpointRecord& endpoint) const {
   RETURN_IF_ERROR(check_tenant_exists(endpoint.tenant()));
   const Network& network = networks_.at(endpoint.vni());
   // In address order, the prefixes within a pool follow it directly.
   for (const proto::IpPrefix& message : endpoint.address_pools()) {
     const IpPrefix pool = to_ip_prefix(message);
-    const auto route = network.route_prefixes.lower_bound(pool);
-    if (route != network.route_prefixes.end() && is_prefix_within(*route, pool)) {
+    const auto route = network.routes.get_vteps().lower_bound(pool);
+    if (route != network.routes.get_vteps().end() && is_prefix_within(route->first, pool)) {
       return make_field_error(ErrorCode::already_exists, "address_pools",
                               "{} contains the network's route {}", pool.to_string(),
-                              route->to_string());
+                              route->first.to_string());
     }
     const auto& tunnels = network.tunnels_by_remote_prefix;
     for (auto entry = tunnels.lower_bound(pool);
@@ -404,7 +516,7 @@ Expected<void> Catalog::check_token(const proto::TokenRecord& token) const {
 bool Catalog::is_vni_available(Vni vni, const std::string& tenant) const {
   const auto network = networks_.find(vni);
   if (network == networks_.end()) return true;
-  const auto& tunnels = network->second.tunnels_by_remote_prefix;
+  const auto& tunnels = network->second.tunnels;
   const proto::RemoteEndpointRecord* endpoint = state_.endpoints.find_record(vni);
   return network->second.record.tenant().empty() &&
          (tunnels.empty() || tunnels.begin()->second->tenant() == tenant) &&
@@ -413,9 +525,19 @@ bool Catalog::is_vni_available(Vni vni, const std::string& tenant) const {
 
 std::set<TunnelIndex> Catalog::list_tunnel_indexes(Vni vni) const {
   std::set<TunnelIndex> indexes;
-  for (const auto& [prefix, tunnel] : networks_.at(vni).tunnels_by_remote_prefix)
-    indexes.insert(tunnel->index());
+  for (const auto& [index, tunnel] : networks_.at(vni).tunnels) indexes.insert(index);
   return indexes;
+}
+
+std::vector<QualifiedName> Catalog::list_sessions(Vni vni, std::size_t max_count) const {
+  std::vector<QualifiedName> names;
+  const auto network = networks_.find(vni);
+  if (network == networks_.end()) return names;
+  for (const auto& [index, tunnel] : network->second.tunnels) {
+    if (names.size() == max_count) break;
+    if (tunnel->has_remote_session()) names.push_back({tunnel->tenant(), tunnel->name()});
+  }
+  return names;
 }
 
 Expected<Vni> Catalog::find_vni(const QualifiedName& name) const {
@@ -430,6 +552,7 @@ Expected<void> Catalog::check_tunnel(const proto::TunnelRecord& tunnel) const {
   for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
     RETURN_IF_ERROR(check_remote_prefix(networks_.at(tunnel.vni()), tunnel, to_ip_prefix(prefix)));
   }
+  RETURN_IF_ERROR(check_bgp_settings(networks_.at(tunnel.vni()), tunnel));
   const Tenant& tenant = tenants_.at(tunnel.tenant());
   QuotaUsage usage = tenant.usage;
   usage.add_tunnel(tunnel);
@@ -439,8 +562,11 @@ Expected<void> Catalog::check_tunnel(const proto::TunnelRecord& tunnel) const {
 proto::TunnelRecord Catalog::extract_tunnel(const QualifiedName& name) {
   const proto::TunnelRecord& tunnel = tunnels_.at(name);
   tenants_.at(name.tenant).usage.remove_tunnel(tunnel);
+  Network& network = networks_.at(tunnel.vni());
+  network.tunnels.erase(tunnel.index());
+  network.reserved_bgp_prefix_count -= get_bgp_prefix_quota(tunnel);
   for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
-    auto& entries = networks_.at(tunnel.vni()).tunnels_by_remote_prefix;
+    auto& entries = network.tunnels_by_remote_prefix;
     entries.erase(std::find_if(entries.lower_bound(to_ip_prefix(prefix)), entries.end(),
                                [&](const auto& entry) { return entry.second == &tunnel; }));
   }
@@ -457,6 +583,8 @@ void Catalog::insert_tunnel(const proto::TunnelRecord& record) {
   for (const proto::IpPrefix& prefix : record.remote_prefixes()) {
     network.tunnels_by_remote_prefix.emplace(to_ip_prefix(prefix), &tunnel);
   }
+  network.tunnels[record.index()] = &tunnel;
+  network.reserved_bgp_prefix_count += get_bgp_prefix_quota(record);
 }
 
 }  // namespace ipsecgw

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "control_plane/catalog/index_allocator.h"
+#include "control_plane/catalog/route_changes.h"
 #include "control_plane/catalog/token_catalog.h"
 #include "control_plane/placement/shared_commitment.h"
 #include "control_plane/placement/tenant_quota.h"
@@ -38,6 +39,14 @@ class Catalog {
   void load_tenant(const proto::TenantRecord& record);
   void load_network(const proto::NetworkRecord& record);
   void load_tunnel(const proto::TunnelRecord& record);
+  // These undo the above, in any order.
+  void unload_tenant(const std::string& name);
+  void unload_network(const proto::NetworkRecord& record);
+  void unload_tunnel(const proto::TunnelRecord& record);
+  // Returns null if there is none.
+  [[nodiscard]] const proto::TunnelRecord* find_first_tunnel() const {
+    return tunnels_.empty() ? nullptr : &tunnels_.begin()->second;
+  }
 
   [[nodiscard]] Expected<Change> create_tenant(const proto::TenantRecord& tenant,
                                                SharedAdmission admit_commitment);
@@ -51,6 +60,12 @@ class Catalog {
   [[nodiscard]] Expected<Change> update_network(
       const proto::UpdateNetworkRequest& request,
       absl::FunctionRef<Expected<void>(const proto::NetworkRecord&)> admit_group);
+  // With may_defer, the change may write only the network's route edits, in a time that does not
+  // depend on its other routes. The caller must then call merge_route_edits() soon.
+  [[nodiscard]] Expected<Change> change_routes(const proto::ChangeRoutesRequest& request,
+                                               bool may_defer);
+  // Returns nullopt if vni has no edits.
+  [[nodiscard]] std::optional<Change> merge_route_edits(Vni vni);
   [[nodiscard]] Expected<Change> delete_network(const QualifiedName& name);
 
   // Checks request and returns the complete record. Admission comes between this call and
@@ -70,10 +85,13 @@ class Catalog {
   [[nodiscard]] SharedCommitment get_shared_commitment(const std::string& tenant) const;
   // Returns compute_quota_headroom() of the tenant, as if the prepared tunnel were admitted.
   [[nodiscard]] Rate get_required_headroom(const proto::TunnelRecord& tunnel) const;
+  // Its routes lack the edits.
   [[nodiscard]] const proto::NetworkRecord& get_network(Vni vni) const {
     return networks_.at(vni).record;
   }
   [[nodiscard]] std::set<TunnelIndex> list_tunnel_indexes(Vni vni) const;
+  // Returns at most max_count sessions of the network.
+  [[nodiscard]] std::vector<QualifiedName> list_sessions(Vni vni, std::size_t max_count) const;
   [[nodiscard]] Expected<Vni> find_vni(const QualifiedName& name) const;
   // Checks an endpoint against the routes and site-to-site tunnels of its network.
   [[nodiscard]] Expected<void> check_endpoint(const proto::RemoteEndpointRecord& endpoint) const;
@@ -95,14 +113,19 @@ class Catalog {
   };
   struct Network {
     proto::NetworkRecord record;
-    std::set<IpPrefix> route_prefixes;
+    NetworkRoutes routes;
+    bool has_stored_edits = false;
     // The values point into tunnels_.
     std::multimap<IpPrefix, const proto::TunnelRecord*> tunnels_by_remote_prefix;
+    std::map<TunnelIndex, const proto::TunnelRecord*> tunnels;
+    std::uint32_t reserved_bgp_prefix_count = 0;
   };
 
   [[nodiscard]] static Expected<void> check_remote_prefix(const Network& network,
                                                           const proto::TunnelRecord& tunnel,
                                                           const IpPrefix& prefix);
+  [[nodiscard]] static Expected<void> check_bgp_settings(const Network& network,
+                                                         const proto::TunnelRecord& tunnel);
   // A damaged network may be created again, by the tenant of its tunnels and endpoint.
   [[nodiscard]] bool is_vni_available(Vni vni, const std::string& tenant) const;
   // Checks a tunnel that is not in the model against those that are.
@@ -110,6 +133,13 @@ class Catalog {
   [[nodiscard]] Expected<void> check_peak_rates(const proto::TenantRecord& tenant,
                                                 const EndpointsByVni& endpoints) const;
   [[nodiscard]] SharedCommitment make_shared_commitment(const Tenant& tenant) const;
+  [[nodiscard]] static Expected<void> check_routes(const Network& network,
+                                                   const RouteMessages& routes);
+  // Returns the write of network.record, which has every edit.
+  [[nodiscard]] Change store_network(Network& network);
+  // An entry without a record exists only for its tunnels.
+  void erase_unused_tenant(const std::string& name);
+  void erase_unused_network(Vni vni);
   void insert_tunnel(const proto::TunnelRecord& record);
   proto::TunnelRecord extract_tunnel(const QualifiedName& name);
 

@@ -41,6 +41,7 @@ void CredentialIndex::set_tunnel(const proto::TunnelRecord& tunnel) {
   if (const std::optional<Digest> digest = compute_digest(tunnel)) {
     digests_by_tunnel_[name] = *digest;
     tunnels_by_digest_[*digest].insert(name);
+    if (has_other_tenant(*digest, name.tenant)) shared_digests_.insert(*digest);
   }
 }
 
@@ -66,9 +67,15 @@ void CredentialIndex::remove_tenant(const std::string& name) {
   for (const std::string& key : entry.mapped()) tenants_by_identity_.erase({key, name});
 }
 
-bool CredentialIndex::is_shared(const QualifiedName& name) const {
-  const auto entry = digests_by_tunnel_.find(name);
-  return entry != digests_by_tunnel_.end() && has_other_tenant(entry->second, name.tenant);
+std::vector<QualifiedName> CredentialIndex::list_shared_tunnels() const {
+  std::vector<QualifiedName> names;
+  for (const Digest& digest : shared_digests_) {
+    const auto entry = tunnels_by_digest_.find(digest);
+    if (entry != tunnels_by_digest_.end() &&
+        has_other_tenant(digest, entry->second.begin()->tenant))
+      names.insert(names.end(), entry->second.begin(), entry->second.end());
+  }
+  return names;
 }
 
 std::optional<CredentialIndex::Digest> CredentialIndex::compute_digest(

@@ -31,8 +31,8 @@ class CredentialIndex {
   void remove_tunnel(const QualifiedName& name);
   void remove_tenant(const std::string& name);
 
-  // Whether a tunnel of another tenant has the credential of the tunnel called name.
-  [[nodiscard]] bool is_shared(const QualifiedName& name) const;
+  // Returns the tunnels whose credential a tunnel of another tenant has too.
+  [[nodiscard]] std::vector<QualifiedName> list_shared_tunnels() const;
 
  private:
   using Digest = std::string;
@@ -45,6 +45,7 @@ class CredentialIndex {
   const MasterKey& master_key_;
   absl::btree_map<QualifiedName, Digest> digests_by_tunnel_;
   absl::btree_map<Digest, std::set<QualifiedName>> tunnels_by_digest_;
+  std::set<Digest> shared_digests_;  // Each has had tunnels of two tenants.
   absl::btree_map<std::string, std::vector<std::string>> identities_by_tenant_;
   std::set<std::pair<std::string, std::string>> tenants_by_identity_;
 };

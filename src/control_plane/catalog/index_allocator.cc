@@ -7,8 +7,8 @@ namespace ipsecgw {
 
 std::optional<TunnelIndex> TunnelIndexAllocator::select_index(const std::string& tenant) {
   if (const auto entry = released_indexes_.find(tenant); entry != released_indexes_.end()) {
-    for (auto& indexes = entry->second; !indexes.empty(); indexes.pop_back()) {
-      if (!taken_indexes_.contains(indexes.back())) return indexes.back();
+    for (auto& indexes = entry->second; !indexes.empty(); indexes.erase(indexes.begin())) {
+      if (!taken_indexes_.contains(*indexes.begin())) return *indexes.begin();
     }
   }
   const auto taken_count = static_cast<TunnelIndex>(taken_indexes_.size());
@@ -22,8 +22,7 @@ std::optional<TunnelIndex> TunnelIndexAllocator::select_index(const std::string&
 }
 
 void TunnelIndexAllocator::release_index(TunnelIndex index, const std::string& tenant) {
-  if (taken_indexes_.erase(index) > 0 && !tenant.empty())
-    released_indexes_[tenant].push_back(index);
+  if (taken_indexes_.erase(index) > 0 && !tenant.empty()) released_indexes_[tenant].insert(index);
 }
 
 }  // namespace ipsecgw

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "shared/common/identifiers.h"
@@ -30,7 +31,7 @@ class TunnelIndexAllocator {
   RandomSource& random_;
   TunnelIndex min_range_size_;
   absl::flat_hash_set<TunnelIndex> taken_indexes_;
-  std::map<std::string, std::vector<TunnelIndex>> released_indexes_;  // Some may be taken again.
+  std::map<std::string, std::set<TunnelIndex>> released_indexes_;  // Some may be taken again.
 };
 
 }  // namespace ipsecgw

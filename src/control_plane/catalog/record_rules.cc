@@ -1,7 +1,9 @@
 #include "control_plane/catalog/record_rules.h"
 
 #include "control_plane/placement/shared_commitment.h"
+#include "control_plane/store/bgp_settings.h"
 #include "control_plane/store/store.h"
+#include "shared/common/proto_conversion.h"
 #include "shared/common/units.h"
 
 namespace ipsecgw {
@@ -58,7 +60,32 @@ Expected<void> check_tenant_fields(const proto::TenantRecord& tenant) {
 }
 
 Expected<void> check_tunnel_fields(const proto::TunnelRecord& tunnel) {
+  if (has_bgp(tunnel) && tunnel.inside_addresses().empty()) {
+    return make_field_error(ErrorCode::invalid_argument, "inside_addresses",
+                            "is required with bgp_peer_as, for example 169.254.10.1/30");
+  }
+  // Only an office has a peer_id. The scheduler assigns the addresses of an endpoint's sessions.
+  if (tunnel.has_peer_id() && !has_bgp(tunnel) && tunnel.remote_prefixes().empty()) {
+    return make_field_error(ErrorCode::invalid_argument, "remote_prefixes",
+                            "is required, unless the tunnel has a bgp_peer_as");
+  }
   return check_peak_covers_commitment(tunnel);
+}
+
+Expected<void> check_radius_fields(const proto::RemoteEndpointRecord& endpoint) {
+  if (!endpoint.radius_servers().empty() && endpoint.encrypted_radius_secret().empty()) {
+    return make_field_error(ErrorCode::invalid_argument, "radius_secret",
+                            "is required with radius_servers");
+  }
+  for (const proto::Endpoint& server : endpoint.radius_servers()) {
+    for (const proto::IpPrefix& pool : endpoint.address_pools()) {
+      if (!to_ip_prefix(pool).contains(to_ip_address(server.address()))) continue;
+      return make_field_error(
+          ErrorCode::invalid_argument, "radius_servers", "{} is in the address pool {}",
+          to_ip_address(server.address()).to_string(), to_ip_prefix(pool).to_string());
+    }
+  }
+  return {};
 }
 
 }  // namespace ipsecgw

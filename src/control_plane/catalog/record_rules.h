@@ -2,6 +2,7 @@
 #pragma once
 
 #include "proto/configuration.pb.h"
+#include "proto/remote_access.pb.h"
 #include "shared/common/error.h"
 
 namespace ipsecgw {
@@ -9,5 +10,7 @@ namespace ipsecgw {
 [[nodiscard]] Expected<void> check_tenant_fields(const proto::TenantRecord& tenant);
 // tunnel may be the template of an endpoint.
 [[nodiscard]] Expected<void> check_tunnel_fields(const proto::TunnelRecord& tunnel);
+
+[[nodiscard]] Expected<void> check_radius_fields(const proto::RemoteEndpointRecord& endpoint);
 
 }  // namespace ipsecgw

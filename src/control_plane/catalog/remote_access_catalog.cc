@@ -4,6 +4,7 @@
 
 #include "control_plane/catalog/field_update.h"
 #include "control_plane/catalog/not_found_error.h"
+#include "control_plane/catalog/record_rules.h"
 #include "control_plane/ike/encoding/identity.h"
 #include "control_plane/store/gateway_id.h"
 #include "control_plane/store/remote_users.h"
@@ -38,16 +39,66 @@ void RemoteAccessCatalog::add_session(const proto::TunnelRecord& tunnel) {
   if (!tunnel.has_remote_session()) return;
   leases_.set_holder(tunnel, tunnel.is_deleted());
   if (tunnel.is_deleted()) return;
-  users_by_tenant_[tunnel.tenant()][tunnel.remote_session().user()].sessions[tunnel.name()] =
-      tunnel.vni();
+  const std::string& user = tunnel.remote_session().user();
+  Sessions& sessions = tunnel.remote_session().uses_radius()
+                           ? radius_sessions_[{tunnel.tenant(), user}]
+                           : users_by_tenant_[tunnel.tenant()][user].sessions;
+  sessions[tunnel.name()] = tunnel.vni();
 }
 
 void RemoteAccessCatalog::remove_session(const proto::TunnelRecord& tunnel) {
   if (!tunnel.has_remote_session()) return;
   leases_.set_holder(tunnel, /*has_ended=*/true);
+  if (tunnel.remote_session().uses_radius()) {
+    const QualifiedName user{tunnel.tenant(), tunnel.remote_session().user()};
+    Sessions& sessions = radius_sessions_[user];
+    sessions.erase(tunnel.name());
+    if (sessions.empty()) radius_sessions_.erase(user);
+    return;
+  }
   users_by_tenant_.at(tunnel.tenant())
       .at(tunnel.remote_session().user())
       .sessions.erase(tunnel.name());
+}
+
+void RemoteAccessCatalog::unload_endpoint(const proto::RemoteEndpointRecord& record) {
+  gateway_ids_.erase(record.gateway_id());
+  endpoints_.erase(record.vni());
+}
+
+void RemoteAccessCatalog::unload_user(const proto::UserRecord& record) {
+  User& user = users_by_tenant_.at(record.tenant()).at(record.name());
+  users_by_certificate_.erase({record.tenant(), std::exchange(user.certificate_key, "")});
+  user.record.Clear();
+  erase_unused_user(record.tenant(), record.name());
+}
+
+void RemoteAccessCatalog::unload_session(const proto::TunnelRecord& tunnel) {
+  if (!tunnel.has_remote_session()) return;
+  if (!tunnel.is_deleted()) remove_session(tunnel);
+  leases_.release_addresses(tunnel);
+  erase_unused_user(tunnel.tenant(), tunnel.remote_session().user());
+}
+
+bool RemoteAccessCatalog::unload_first_user() {
+  if (users_by_tenant_.empty()) return false;
+  UsersByName& users = users_by_tenant_.begin()->second;
+  if (!users.empty()) users.erase(users.begin());
+  if (users.empty()) users_by_tenant_.erase(users_by_tenant_.begin());
+  if (!users_by_certificate_.empty()) users_by_certificate_.erase(users_by_certificate_.begin());
+  return true;
+}
+
+void RemoteAccessCatalog::erase_unused_user(const std::string& tenant, const std::string& name) {
+  const auto users = users_by_tenant_.find(tenant);
+  if (users == users_by_tenant_.end()) return;
+  const auto user = users->second.find(name);
+  if (user == users->second.end() || !user->second.record.name().empty() ||
+      !user->second.sessions.empty()) {
+    return;
+  }
+  users->second.erase(user);
+  if (users->second.empty()) users_by_tenant_.erase(users);
 }
 
 void RemoteAccessCatalog::replace_leases(const proto::TunnelRecord& previous,
@@ -86,9 +137,7 @@ Expected<Change> RemoteAccessCatalog::update_endpoint(const proto::UpdateEndpoin
 Expected<Change> RemoteAccessCatalog::delete_endpoint(const QualifiedName& name) {
   ASSIGN_OR_RETURN(const auto* endpoint, find_endpoint_to_delete(name));
   const Vni vni = endpoint->vni();
-  for (const auto& [user_name, user] : get_users(name.tenant)) {
-    close_sessions(user, [vni](Vni session_vni) { return session_vni == vni; });
-  }
+  close_endpoint_sessions(*endpoint, [](const auto& /*session*/) { return true; });
   gateway_ids_.erase(endpoint->gateway_id());
   endpoints_.erase(vni);
   Change change;
@@ -115,15 +164,17 @@ Expected<Change> RemoteAccessCatalog::update_user(const proto::UpdateUserRequest
   ASSIGN_OR_RETURN(const User* user, find_user({values.tenant(), values.name()}));
   ASSIGN_OR_RETURN(const auto record, replace_fields(user->record, values, request.paths()));
   ASSIGN_OR_RETURN(Change change, store_user(record));
-  close_sessions(*user, [&](Vni vni) {
-    return !endpoints_.contains(vni) || !check_user_access(record, endpoints_.at(vni));
+  close_sessions(record.tenant(), user->sessions, [&](const proto::TunnelRecord& session) {
+    const auto endpoint = endpoints_.find(session.vni());
+    return endpoint == endpoints_.end() || !check_user_access(record, endpoint->second) ||
+           !absl::c_equal(record.groups(), session.remote_session().groups());
   });
   return change;
 }
 
 Expected<Change> RemoteAccessCatalog::delete_user(const QualifiedName& name) {
   ASSIGN_OR_RETURN(const User* user, find_user(name));
-  close_sessions(*user, [](Vni /*vni*/) { return true; });
+  close_sessions(name.tenant, user->sessions, [](const auto& /*session*/) { return true; });
   users_by_certificate_.erase({name.tenant, user->certificate_key});
   UsersByName& users = users_by_tenant_.at(name.tenant);
   users.erase(name.name);
@@ -136,21 +187,55 @@ Expected<Change> RemoteAccessCatalog::delete_user(const QualifiedName& name) {
 Expected<RemoteAccessCatalog::Access> RemoteAccessCatalog::find_access(
     const proto::OpenSessionRequest& request) const {
   ASSIGN_OR_RETURN(const auto* endpoint, find_endpoint({request.tenant(), request.endpoint()}));
+  if (request.session().uses_radius()) return find_radius_access(request, *endpoint);
   ASSIGN_OR_RETURN(const User* user, find_user({request.tenant(), request.session().user()}));
   if (endpoint->uid() != request.endpoint_uid() || user->record.uid() != request.user_uid()) {
     return make_error(ErrorCode::not_found, "the user or endpoint was replaced during the sign-in");
   }
   RETURN_IF_ERROR(check_user_access(user->record, *endpoint));
-  Access access{*endpoint, std::max(user->record.max_sessions(), 1U)};
+  RETURN_IF_ERROR(check_group_access(*endpoint, user->record.groups()));
+  Access access{*endpoint, request.session(), std::max(user->record.max_sessions(), 1U)};
+  *access.session.mutable_groups() = user->record.groups();
   for (const auto& [name, vni] : user->sessions) {
     access.sessions.push_back(&catalog_.get_tunnel({request.tenant(), name}));
   }
   return access;
 }
 
+Expected<RemoteAccessCatalog::Access> RemoteAccessCatalog::find_radius_access(
+    const proto::OpenSessionRequest& request, const proto::RemoteEndpointRecord& endpoint) const {
+  if (endpoint.uid() != request.endpoint_uid() || endpoint.radius_servers().empty()) {
+    return make_error(ErrorCode::not_found,
+                      "the endpoint was replaced or lost its radius_servers during the sign-in");
+  }
+  const QualifiedName name{request.tenant(), request.session().user()};
+  if (const auto namesake = find_user(name); namesake && (*namesake)->record.is_revoked()) {
+    return make_field_error(ErrorCode::failed_precondition, is_revoked_field,
+                            "user '{}' is revoked", name.name);
+  }
+  RETURN_IF_ERROR(check_group_access(endpoint, request.session().groups()));
+  const std::uint32_t limit = request.radius_session_limit();
+  Access access{endpoint, request.session(),
+                limit == 0 ? default_max_sessions : std::min(limit, max_sessions_limit)};
+  // Another endpoint's server may mean another person by the same name.
+  for (const auto& [session, vni] : get_radius_sessions(name)) {
+    if (vni == endpoint.vni())
+      access.sessions.push_back(&catalog_.get_tunnel({name.tenant, session}));
+  }
+  return access;
+}
+
+const RemoteAccessCatalog::Sessions& RemoteAccessCatalog::get_radius_sessions(
+    const QualifiedName& user) const {
+  static const Sessions no_sessions;
+  const auto sessions = radius_sessions_.find(user);
+  return sessions == radius_sessions_.end() ? no_sessions : sessions->second;
+}
+
 bool RemoteAccessCatalog::has_user_and_endpoint(const proto::TunnelRecord& session) const {
   return endpoints_.contains(session.vni()) &&
-         find_user({session.tenant(), session.remote_session().user()});
+         (session.remote_session().uses_radius() ||
+          find_user({session.tenant(), session.remote_session().user()}));
 }
 
 Expected<void> RemoteAccessCatalog::check_outside_pools(const proto::TunnelRecord& tunnel) const {
@@ -244,12 +329,50 @@ Expected<const RemoteAccessCatalog::User*> RemoteAccessCatalog::find_user(
   return &user->second;
 }
 
-Expected<Change> RemoteAccessCatalog::store_endpoint(const proto::RemoteEndpointRecord& endpoint) {
+Expected<Change> RemoteAccessCatalog::store_endpoint(proto::RemoteEndpointRecord endpoint) {
   RETURN_IF_ERROR(catalog_.check_endpoint(endpoint));
+  RETURN_IF_ERROR(check_radius_fields(endpoint));
+  RETURN_IF_ERROR(select_service_address(endpoint));
+  const auto previous = endpoints_.find(endpoint.vni());
+  const bool loses_radius = previous != endpoints_.end() && endpoint.radius_servers().empty() &&
+                            !previous->second.radius_servers().empty();
+  if (loses_radius || endpoint.requires_group()) {
+    close_endpoint_sessions(endpoint, [&](const proto::TunnelRecord& session) {
+      return (loses_radius && session.remote_session().uses_radius()) ||
+             !check_group_access(endpoint, session.remote_session().groups());
+    });
+  }
   load_endpoint(endpoint);
   Change change;
   state_.endpoints.add_put(change.transaction, endpoint.vni(), endpoint);
   return change;
+}
+
+// No client leases the first address of a pool that has over two. The server knows the gateway by
+// its address, so that stays the same while its pool does.
+Expected<void> RemoteAccessCatalog::select_service_address(
+    proto::RemoteEndpointRecord& endpoint) const {
+  const std::string previous = std::exchange(*endpoint.mutable_service_address(), "");
+  if (endpoint.radius_servers().empty()) return {};
+  for (const proto::IpPrefix& message : endpoint.address_pools()) {
+    const IpPrefix pool = to_ip_prefix(message);
+    if (pool.address.is_ipv4() && pool.length <= 30 &&
+        (endpoint.service_address().empty() || message.address() == previous)) {
+      endpoint.set_service_address(message.address());
+    }
+  }
+  if (endpoint.service_address().empty()) {
+    return make_field_error(ErrorCode::failed_precondition, "address_pools",
+                            "radius_servers need an IPv4 pool of at least 4 addresses, whose first "
+                            "is the service_address");
+  }
+  const IpAddress address = to_ip_address(endpoint.service_address());
+  if (const AddressLeases::Holder* holder = leases_.find_holder(endpoint.vni(), address)) {
+    return make_field_error(ErrorCode::failed_precondition, "address_pools",
+                            "the service_address would be {}, which {} has from an earlier pool",
+                            address.to_string(), holder->session.name);
+  }
+  return {};
 }
 
 // A user names at least one network, so the user's tenant exists.
@@ -263,16 +386,36 @@ Expected<Change> RemoteAccessCatalog::store_user(const proto::UserRecord& user) 
                             holder->second, ike::to_string(user.certificate_id()));
   }
   load_user(user);
+  if (user.is_revoked()) {
+    close_sessions(user.tenant(), get_radius_sessions({user.tenant(), user.name()}),
+                   [](const auto& /*session*/) { return true; });
+  }
   Change change;
   state_.users.add_put(change.transaction, {user.tenant(), user.name()}, user);
   return change;
 }
 
-void RemoteAccessCatalog::close_sessions(const User& user,
-                                         const std::function<bool(Vni)>& is_affected) {
-  for (const auto& [name, vni] : std::map(user.sessions)) {
-    if (is_affected(vni)) close_session_({user.record.tenant(), name});
+void RemoteAccessCatalog::close_sessions(const std::string& tenant, const Sessions& sessions,
+                                         const SessionFilter& is_affected) {
+  for (const auto& [name, vni] : Sessions(sessions)) {
+    if (is_affected(catalog_.get_tunnel({tenant, name}))) close_session_({tenant, name});
   }
+}
+
+void RemoteAccessCatalog::close_endpoint_sessions(const proto::RemoteEndpointRecord& endpoint,
+                                                  const SessionFilter& is_affected) {
+  const std::string& tenant = endpoint.tenant();
+  Sessions sessions;
+  for (const auto& [name, user] : get_users(tenant)) {
+    sessions.insert(user.sessions.begin(), user.sessions.end());
+  }
+  for (auto entry = radius_sessions_.lower_bound({tenant, ""});
+       entry != radius_sessions_.end() && entry->first.tenant == tenant; ++entry) {
+    sessions.insert(entry->second.begin(), entry->second.end());
+  }
+  close_sessions(tenant, sessions, [&](const proto::TunnelRecord& session) {
+    return session.vni() == endpoint.vni() && is_affected(session);
+  });
 }
 
 }  // namespace ipsecgw

@@ -12,7 +12,7 @@ namespace ipsecgw {
 // It extends Catalog, and runs ahead of the mirror in the same way.
 class RemoteAccessCatalog {
  public:
-  static constexpr std::size_t max_users_per_tenant = 10'000;
+  static constexpr std::size_t max_users_per_tenant = 250'000;
 
   // close_session must enqueue the deletion of the session's tunnel, and call remove_session().
   RemoteAccessCatalog(const ClusterState& state, const Catalog& catalog,
@@ -25,6 +25,12 @@ class RemoteAccessCatalog {
   // Each ignores a tunnel that is not a session.
   void add_session(const proto::TunnelRecord& tunnel);
   void remove_session(const proto::TunnelRecord& tunnel);
+  // These undo the above, in any order.
+  void unload_endpoint(const proto::RemoteEndpointRecord& record);
+  void unload_user(const proto::UserRecord& record);
+  void unload_session(const proto::TunnelRecord& tunnel);
+  // No session may be loaded. Returns false if no user is.
+  bool unload_first_user();
   // Each address that previous has and session lacks must be outside the endpoint's pools.
   void replace_leases(const proto::TunnelRecord& previous, const proto::TunnelRecord& session);
 
@@ -39,6 +45,7 @@ class RemoteAccessCatalog {
   // It is valid until the next change.
   struct Access {
     const proto::RemoteEndpointRecord& endpoint;
+    proto::RemoteSession session;  // That of the request, with the groups of a local user.
     std::size_t max_session_count;
     std::vector<const proto::TunnelRecord*> sessions;  // Of the user, on all endpoints.
   };
@@ -63,19 +70,30 @@ class RemoteAccessCatalog {
   [[nodiscard]] const EndpointsByVni& get_endpoints() const { return endpoints_; }
 
  private:
+  using Sessions = std::map<std::string, Vni>;  // By name.
   struct User {
     proto::UserRecord record;
-    std::string certificate_key;          // The lookup key of its certificate_id, or empty.
-    std::map<std::string, Vni> sessions;  // By name.
+    std::string certificate_key;  // The lookup key of its certificate_id, or empty.
+    Sessions sessions;
   };
   using UsersByName = std::map<std::string, User>;
 
+  // Unless the user has a record or a session.
+  void erase_unused_user(const std::string& tenant, const std::string& name);
   [[nodiscard]] const UsersByName& get_users(const std::string& tenant) const;
   [[nodiscard]] Expected<const User*> find_user(const QualifiedName& name) const;
 
-  [[nodiscard]] Expected<Change> store_endpoint(const proto::RemoteEndpointRecord& endpoint);
+  [[nodiscard]] Expected<Change> store_endpoint(proto::RemoteEndpointRecord endpoint);
+  [[nodiscard]] Expected<void> select_service_address(proto::RemoteEndpointRecord& endpoint) const;
+  [[nodiscard]] Expected<Access> find_radius_access(
+      const proto::OpenSessionRequest& request, const proto::RemoteEndpointRecord& endpoint) const;
+  [[nodiscard]] const Sessions& get_radius_sessions(const QualifiedName& user) const;
   [[nodiscard]] Expected<Change> store_user(const proto::UserRecord& user);
-  void close_sessions(const User& user, const std::function<bool(Vni)>& is_affected);
+  using SessionFilter = std::function<bool(const proto::TunnelRecord&)>;
+  void close_sessions(const std::string& tenant, const Sessions& sessions,
+                      const SessionFilter& is_affected);
+  void close_endpoint_sessions(const proto::RemoteEndpointRecord& endpoint,
+                               const SessionFilter& is_affected);
 
   const ClusterState& state_;
   const Catalog& catalog_;
@@ -83,6 +101,8 @@ class RemoteAccessCatalog {
   EndpointsByVni endpoints_;
   std::set<std::string> gateway_ids_;  // Of endpoints_.
   std::map<std::string, UsersByName> users_by_tenant_;
+  // By tenant and user. Those that a RADIUS server has admitted are not in users_by_tenant_.
+  std::map<QualifiedName, Sessions> radius_sessions_;
   // The names of users, by tenant and certificate_key.
   std::map<std::pair<std::string, std::string>, std::string> users_by_certificate_;
   AddressLeases leases_;

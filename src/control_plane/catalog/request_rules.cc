@@ -23,6 +23,7 @@ Expected<void> check_update(const proto::TunnelRecord& current,
 Expected<void> check_update(const proto::RemoteEndpointRecord& current,
                             const proto::UpdateEndpointRequest& update) {
   ASSIGN_OR_RETURN(const auto endpoint, replace_fields(current, update.endpoint(), update.paths()));
+  RETURN_IF_ERROR(check_radius_fields(endpoint));
   return check_tunnel_fields(endpoint.tunnel_template());
 }
 
@@ -48,6 +49,7 @@ Expected<void> check_request_fields(const proto::AdminRequest& change,
                                    change.update_tunnel()));
       return peer_address_filter.check_tunnel(change.update_tunnel().tunnel());
     case proto::AdminRequest::kCreateEndpoint:
+      RETURN_IF_ERROR(check_radius_fields(change.create_endpoint()));
       return check_tunnel_fields(change.create_endpoint().tunnel_template());
     case proto::AdminRequest::kUpdateEndpoint:
       return check_update(static_cast<const proto::RemoteEndpointRecord&>(*current_record),

@@ -13,6 +13,9 @@ class TokenCatalog {
   explicit TokenCatalog(const ClusterState& state) : state_(state) {}
 
   void load_token(const proto::TokenRecord& token);
+  void unload_token(const proto::TokenRecord& token) {
+    tokens_.erase({token.tenant(), token.name()});
+  }
 
   // The token's tenant, if it has one, must exist.
   [[nodiscard]] bool has_writable_token(const std::string& tenant) const;

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "control_plane/controller/frontend_introduction.h"
+#include "control_plane/controller/mirror_transfer.h"
 #include "control_plane/store/reconnections.h"
 #include "shared/common/log.h"
 
@@ -29,13 +30,12 @@ Metric make_frontend_metric(const FrontendUsageTracker& tracker) {
 // A group without a tunnel, an endpoint or an active front end has no sample: it may be a retired
 // or a future one.
 Metric make_active_frontend_metric(const ClusterState& state, const AdminClient& admin_client) {
-  absl::flat_hash_set<Vni> used_vnis;
-  for (const auto& [index, entry] : state.tunnels.get_entries())
-    used_vnis.insert(entry.record.vni());
-  for (const auto& [vni, entry] : state.endpoints.get_entries()) used_vnis.insert(vni);
   std::map<std::string, double> counts;
-  for (const auto& [vni, entry] : state.networks.get_entries()) {
-    if (used_vnis.contains(vni)) counts.try_emplace(entry.record.frontend_group());
+  for (const std::string& group : admin_client.get_frontend_usage().list_groups_with_tunnels())
+    counts.try_emplace(group);
+  for (const auto& [vni, entry] : state.endpoints.get_entries()) {
+    if (const proto::NetworkRecord* network = state.networks.find_record(vni))
+      counts.try_emplace(network->frontend_group());
   }
   for (const auto& [incarnation, entry] : state.frontends.get_entries()) {
     if (admin_client.get_liveness().is_live(incarnation) &&
@@ -59,17 +59,18 @@ Controller::Controller(ControllerContext& context, const RoleOptions& options,
                        const PoolOptions& pool_options, Provisioner* provisioner)
     : context_(context),
       failure_timeout_(options.failure_timeout),
-      pool_options_(pool_options),
       provisioner_(provisioner),
       role_manager_(context, options, *this),
-      shard_host_(context, std::bind_front(&AdminClient::submit_request, &admin_client_)),
+      shard_host_(context, std::bind_front(&AdminClient::submit_request, &admin_client_),
+                  options.failure_timeout),
       steering_publisher_(context, [this] { return role_manager_.get_monitor().get_rank(); }),
       frontend_monitor_(context, options.failure_timeout,
                         [this](const IncarnationId& frontend) {
                           steering_publisher_.handle_frontend_change(frontend);
                           shard_host_.schedule_unconverged_tunnels();
                         }),
-      admin_client_(context, pool_options, options.failure_timeout) {
+      admin_client_(context, pool_options, options.failure_timeout),
+      scheduler_standby_(context, pool_options) {
   shard_host_.start_first_audit();
   context.transport.set_message_handler(
       scope_.bind_callback(std::bind_front(&MessageBacklog::handle_message, &backlog_)));
@@ -79,6 +80,8 @@ std::vector<Metric> Controller::collect_metrics() const {
   std::vector<Metric> metrics = shard_host_.collect_metrics();
   std::ranges::move(recovery_meter_.collect_metrics(), std::back_inserter(metrics));
   std::ranges::move(backlog_.collect_metrics(), std::back_inserter(metrics));
+  std::ranges::move(bgp_meter_.collect_metrics(), std::back_inserter(metrics));
+  if (scheduler_) std::ranges::move(scheduler_->collect_metrics(), std::back_inserter(metrics));
   const auto add_gauge = [&](const char* name, const char* help, auto value) {
     metrics.push_back(make_gauge(name, help, value));
   };
@@ -90,6 +93,9 @@ std::vector<Metric> Controller::collect_metrics() const {
             is_store_reachable ? 1 : 0);
   add_gauge("ipsecgw_controller_is_scheduler",
             "1 if this controller runs the scheduler and reaches the store.", scheduler_count);
+  add_gauge("ipsecgw_controller_is_scheduler_standby",
+            "1 if this controller has loaded what it needs to replace the scheduler.",
+            scheduler_standby_.is_warm() ? 1 : 0);
   add_gauge("ipsecgw_scheduler_reservations",
             "Reservations of tunnels and of the sources of unfinished moves.",
             scheduler_ ? scheduler_->get_reservation_count() : 0);
@@ -112,6 +118,9 @@ std::vector<Metric> Controller::collect_metrics() const {
 }
 
 void Controller::handle_message(const Member& sender, const proto::ControlMessage& message) {
+  if (message.has_mirror_request()) {
+    return answer_mirror_request(context_, sender.incarnation, message.mirror_request());
+  }
   const Revision member_revision =
       std::max({message.steering_subscription().revision(),
                 message.steering_subscription().history_mark().revision(),
@@ -144,7 +153,8 @@ void Controller::handle_message(const Member& sender, const proto::ControlMessag
 
 void Controller::start_scheduler(const Lease& lease) {
   log_info("running the scheduler at epoch {}", lease.epoch);
-  scheduler_.emplace(context_, lease, failure_timeout_, pool_options_, provisioner_,
+  scheduler_.emplace(context_, lease, failure_timeout_, scheduler_standby_,
+                     admin_client_.get_responses(), provisioner_,
                      std::bind_front(&ShardHost::accept_sign_in, &shard_host_));
 }
 

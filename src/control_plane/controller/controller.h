@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "control_plane/controller/bgp_meter.h"
 #include "control_plane/controller/failure_announcer.h"
 #include "control_plane/controller/frontend_monitor.h"
 #include "control_plane/controller/member_contacts.h"
@@ -13,6 +14,7 @@
 #include "control_plane/scheduler/admin_client.h"
 #include "control_plane/scheduler/request_batch_runner.h"
 #include "control_plane/scheduler/scheduler.h"
+#include "control_plane/scheduler/scheduler_standby.h"
 #include "control_plane/scheduler/traffic_copies.h"
 #include "control_plane/shard/shard_host.h"
 
@@ -37,13 +39,18 @@ class Controller final : private RoleManager::Listener {
   void handle_message(const Member& sender, const proto::ControlMessage& message);
   void start_shard(ShardIndex shard_index) override { shard_host_.start_shard(shard_index); }
   void stop_shard(ShardIndex shard_index) override { shard_host_.stop_shard(shard_index); }
+  [[nodiscard]] bool is_shard_busy(ShardIndex shard_index) const override {
+    return shard_host_.is_shard_busy(shard_index);
+  }
   void start_scheduler(const Lease& lease) override;
   void stop_scheduler() override;
+  void set_scheduler_standby(bool is_standby) override {
+    scheduler_standby_.set_standby(is_standby);
+  }
   void set_peers(const std::set<IncarnationId>& peers) override;
 
   ControllerContext& context_;
   Duration failure_timeout_;
-  PoolOptions pool_options_;
   Provisioner* provisioner_;
   RoleManager role_manager_;
   FailureAnnouncer failure_announcer_{context_};
@@ -54,8 +61,10 @@ class Controller final : private RoleManager::Listener {
   AdminClient admin_client_;
   RequestBatchRunner request_batch_runner_{context_, admin_client_};
   MemberContacts member_contacts_{context_, failure_timeout_};
+  BgpMeter bgp_meter_{context_.state};
   RecoveryMeter recovery_meter_{context_.loop, context_.state};
   TrafficCopies traffic_copies_{context_};
+  SchedulerStandby scheduler_standby_;
   std::optional<Scheduler> scheduler_;
   MessageBacklog backlog_{context_.loop, context_.state,
                           std::bind_front(&Controller::handle_message, this)};

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "shared/common/proto_conversion.h"
+#include "shared/rpc/controller_rank.h"
 
 namespace ipsecgw {
 namespace {
@@ -24,8 +25,10 @@ bool contains_id(const google::protobuf::RepeatedPtrField<proto::Id128>& ids,
 
 }  // namespace
 
-ControllerMonitor::ControllerMonitor(ControllerContext& context, Duration failure_timeout)
+ControllerMonitor::ControllerMonitor(ControllerContext& context, Duration failure_timeout,
+                                     std::size_t controller_count)
     : context_(context),
+      controller_count_(controller_count),
       incarnation_(context.transport.get_local_member().incarnation),
       liveness_(failure_timeout, context.loop.get_time()),
       store_check_timer_(context.loop) {
@@ -53,9 +56,10 @@ bool ControllerMonitor::has_lost_store() const {
 }
 
 std::uint32_t ControllerMonitor::get_rank() const {
-  constexpr std::uint32_t store_rank = 1U << 16U;
+  const std::size_t connection_count = list_connections().size();
   return (context_.is_store_reachable ? store_rank : 0) +
-         static_cast<std::uint32_t>(list_connections().size());
+         (2 * connection_count > controller_count_ ? majority_rank : 0) +
+         static_cast<std::uint32_t>(connection_count);
 }
 
 // A front end names a dead controller for one failure_timeout, also after a pause of its own.
@@ -103,6 +107,7 @@ bool ControllerMonitor::handle_heartbeat(const IncarnationId& sender,
   peer.last_evidence_time = current_time;
   peer.accepts_shards = heartbeat.accepts_shards();
   peer.is_store_reachable = contains_id(heartbeat.store_clients(), sender);
+  peer.is_dedicated_scheduler = heartbeat.is_dedicated_scheduler();
   peer.revision = heartbeat.revision();
   for (const proto::Id128& id : heartbeat.connected_controllers()) {
     peers_[to_incarnation_id(id)].last_evidence_time = current_time;
@@ -114,12 +119,14 @@ bool ControllerMonitor::handle_heartbeat(const IncarnationId& sender,
 }
 
 std::vector<ControllerMonitor::Connection> ControllerMonitor::list_connections() const {
-  std::vector<Connection> connections{
-      {incarnation_, Duration::max(), accepts_shards(), context_.is_store_reachable}};
+  std::vector<Connection> connections{{incarnation_, Duration::max(), accepts_shards(),
+                                       context_.is_store_reachable,
+                                       context_.is_dedicated_scheduler}};
   for (const auto& [incarnation, peer] : peers_) {
     if (!peer.connection_start_time) continue;
     connections.push_back({incarnation, liveness_.get_silence(*peer.connection_start_time),
-                           peer.accepts_shards, peer.is_store_reachable});
+                           peer.accepts_shards, peer.is_store_reachable,
+                           peer.is_dedicated_scheduler});
   }
   return connections;
 }
@@ -163,6 +170,7 @@ void ControllerMonitor::expire_peers() {
 proto::ControllerHeartbeat ControllerMonitor::create_heartbeat() const {
   proto::ControllerHeartbeat heartbeat;
   heartbeat.set_revision(context_.state.get_revision());
+  heartbeat.set_is_dedicated_scheduler(context_.is_dedicated_scheduler);
   heartbeat.set_accepts_shards(accepts_shards());
   if (context_.is_store_reachable) *heartbeat.add_store_clients() = to_proto(incarnation_);
   for (const auto& [incarnation, peer] : peers_) {

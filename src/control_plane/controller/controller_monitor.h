@@ -22,9 +22,12 @@ class ControllerMonitor {
     Duration duration{};  // Duration::max() for this controller.
     bool accepts_shards = false;
     bool is_store_reachable = false;
+    bool is_dedicated_scheduler = false;
   };
 
-  ControllerMonitor(ControllerContext& context, Duration failure_timeout);
+  // controller_count is the configured number, live or not.
+  ControllerMonitor(ControllerContext& context, Duration failure_timeout,
+                    std::size_t controller_count);
 
   // Call every tick_interval.
   void handle_tick();
@@ -60,6 +63,7 @@ class ControllerMonitor {
     Duration last_store_evidence_time{};
     bool accepts_shards = false;
     bool is_store_reachable = false;
+    bool is_dedicated_scheduler = false;
     Revision revision = 0;
   };
 
@@ -72,6 +76,7 @@ class ControllerMonitor {
   void expire_peers();
 
   ControllerContext& context_;
+  std::size_t controller_count_;
   IncarnationId incarnation_;
   LivenessMonitor liveness_;
   std::map<IncarnationId, Peer> peers_;

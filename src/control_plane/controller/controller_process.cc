@@ -8,6 +8,7 @@
 #include "control_plane/controller/frontend_journal.h"
 #include "control_plane/controller/gateway_authority_creator.h"
 #include "control_plane/controller/huge_page_heap.h"
+#include "control_plane/controller/mirror_transfer.h"
 #include "control_plane/controller/space_repair_finisher.h"
 #include "control_plane/controller/store_migrator.h"
 #include "control_plane/controller/tie_breaker_socket.h"
@@ -32,6 +33,8 @@ namespace ipsecgw {
 namespace {
 
 constexpr unsigned max_key_exchange_thread_count = 4;
+// A controller that has not loaded the store by then also asks the others for their mirror.
+constexpr Duration mirror_request_delay = 1s;
 
 ProvisionerCommands read_provisioner(FieldReader& reader) {
   return {reader.read_list("start_command", parse_string),
@@ -91,6 +94,10 @@ class ControllerProcess {
         start_process_monitor(loop_, config_.member.metrics_endpoint,
                               {[this] { return collect_metrics(); },
                                std::bind_front(&ControllerProcess::check_readiness, this)}));
+    // After a restart of its own, the others may be in the history that this controller has left.
+    if (!has_earlier_incarnation_) {
+      mirror_timer_.start_once(mirror_request_delay, [this] { request_mirror(); });
+    }
     loop_.run_until_signal();
     return status_;
   }
@@ -103,7 +110,34 @@ class ControllerProcess {
     restart_process(reason);
   }
 
+  // The transport only connects, and has an incarnation that takes no role.
+  void request_mirror() {
+    if (state_.get_revision() != 0 || migrator_) return;
+    const auto reports = std::make_shared<std::map<IncarnationId, proto::GenerationReport>>();
+    const auto record_report = [this, reports](const proto::Hello& hello) {
+      store_->record_generation_report(hello.generations());
+      (*reports)[to_incarnation_id(hello.incarnation())] = hello.generations();
+    };
+    mirror_transport_ =
+        create_grpc_transport(loop_, {.role = Role::controller,
+                                      .incarnation = IncarnationId::generate(random_),
+                                      .member = config_.member,
+                                      .on_other_generation = [] {},
+                                      .on_hello = record_report})
+            .value();
+    const auto adopt_mirror = [this, reports](const IncarnationId& sender, const auto& mirror) {
+      if (state_.get_revision() != 0) return;
+      log_warning("the store does not answer, so starting from another controller's revision {}",
+                  mirror.revision);
+      store_->adopt_mirror(mirror, (*reports)[sender]);
+      has_adopted_mirror_ = state_.get_revision() != 0;
+    };
+    mirror_receiver_.emplace(loop_, *mirror_transport_, adopt_mirror);
+  }
+
   Expected<void> start_controller(std::uint64_t cluster_generation) {
+    mirror_receiver_.reset();
+    mirror_transport_.reset();
     const MemberConfig& member = config_.member;
     const auto incarnation = IncarnationId::generate(random_);
     proto::GenerationReport generations = store_->make_generation_report();
@@ -119,7 +153,8 @@ class ControllerProcess {
                                       [this] { verify_generation(); }, generations, handle_hello}));
     announce_master_key(incarnation);
     context_.emplace(ControllerContext{loop_, random_, *transport_, *store_, state_, master_key_,
-                                       config_.peer_address_rules, member.controllers.size()});
+                                       config_.peer_address_rules, member.controllers.size(),
+                                       /*is_store_reachable=*/!has_adopted_mirror_});
     if (const auto& directory = config_.frontend_journal_directory) {
       RETURN_IF_ERROR(create_private_directory(*directory));
       frontend_journal_.emplace(*context_, *directory);
@@ -211,6 +246,10 @@ class ControllerProcess {
   Expected<void> status_;
   bool has_earlier_incarnation_ = false;  // That one has had its peers' generations.
   std::unique_ptr<ReplicatedStore> store_;
+  bool has_adopted_mirror_ = false;
+  Timer mirror_timer_{loop_};
+  std::unique_ptr<Transport> mirror_transport_;
+  std::optional<MirrorReceiver> mirror_receiver_;
   std::optional<GenerationSurvey> survey_;
   std::optional<StoreMigrator> migrator_;
   std::unique_ptr<Transport> transport_;

@@ -9,10 +9,14 @@ namespace ipsecgw {
 namespace {
 
 constexpr std::string_view admin_class = "admin";
+constexpr std::string_view sign_in_class = "sign_in";  // So that no API change waits behind a wave.
 constexpr std::string_view load_class = "load";
 constexpr std::string_view sa_init_class = "ike_sa_init";
+// A wave of sign-ins can fill it, and established tunnels' messages must not be dropped for that.
+constexpr std::string_view auth_class = "ike_auth";
 constexpr std::string_view other_ike_class = "ike";
 constexpr std::string_view routed_ike_class = "routed_ike";
+constexpr std::string_view host_packet_class = "host_packet";
 
 // What a waiting message occupies beyond its serialized size.
 constexpr std::size_t message_overhead_size = 256;
@@ -22,6 +26,9 @@ constexpr std::size_t max_ike_byte_count_for_handshakes = MessageBacklog::max_by
 constexpr Duration handshake_throttle_duration = 20ms;
 // A failover is a chain of round trips, each of which would otherwise wait behind a slice.
 constexpr Duration failover_throttle_duration = 150ms;
+// The standbys forward by then. The records of thousands of tunnels follow for seconds, and must
+// not hold every handshake and change meanwhile.
+constexpr Duration max_failover_throttle_duration = 1s;
 
 bool is_failover(const ClusterState& state, const Stored<proto::PlacementRecord>* placement) {
   if (placement == nullptr || placement->record.predecessors().empty()) return false;
@@ -34,7 +41,9 @@ bool is_failover(const ClusterState& state, const Stored<proto::PlacementRecord>
 
 // Returns nullopt if message must not wait.
 std::optional<std::string_view> classify_message(const proto::ControlMessage& message) {
-  if (message.has_admin_request()) return admin_class;
+  if (message.admin_request().has_open_session()) return sign_in_class;
+  if (message.has_admin_request() || message.has_capacity_query()) return admin_class;
+  if (message.has_host_packets()) return host_packet_class;
   if (message.has_node_load() || message.has_node_demand() || message.has_traffic_response()) {
     return load_class;
   }
@@ -42,7 +51,8 @@ std::optional<std::string_view> classify_message(const proto::ControlMessage& me
   if (message.has_shard_message()) return routed_ike_class;
   if (!message.has_ike_datagram()) return std::nullopt;
   const auto header = ike::parse_header(as_byte_span(message.ike_datagram().payload()));
-  return header && header->is_sa_init_request() ? sa_init_class : other_ike_class;
+  if (header && header->is_sa_init_request()) return sa_init_class;
+  return header && header->continues_handshake() ? auth_class : other_ike_class;
 }
 
 }  // namespace
@@ -51,12 +61,14 @@ MessageBacklog::MessageBacklog(EventLoop& loop, const ClusterState& state,
                                Transport::MessageHandler handler)
     : loop_(loop), handler_(std::move(handler)) {
   for (const std::string_view name :
-       {admin_class, load_class, sa_init_class, other_ike_class, routed_ike_class}) {
+       {admin_class, sign_in_class, load_class, sa_init_class, auth_class, other_ike_class,
+        routed_ike_class, host_packet_class}) {
     classes_.try_emplace(name, loop);
   }
   const auto watch_node = [this](const OwnerId& /*owner*/, const auto* /*previous*/,
                                  const auto* current) {
     if (current != nullptr && current->record.state() >= proto::OWNER_STATE_FAILED) {
+      max_throttle_end_time_ = loop_.get_time() + max_failover_throttle_duration;
       throttle_for_failover();
     }
   };
@@ -69,7 +81,8 @@ MessageBacklog::MessageBacklog(EventLoop& loop, const ClusterState& state,
 }
 
 void MessageBacklog::throttle_for_failover() {
-  const TimePoint end_time = loop_.get_time() + failover_throttle_duration;
+  const TimePoint end_time =
+      std::min(loop_.get_time() + failover_throttle_duration, max_throttle_end_time_);
   for (auto& [name, entry] : classes_) entry.queue.throttle_until(end_time);
 }
 
@@ -77,7 +90,7 @@ void MessageBacklog::handle_message(const Member& sender, const proto::ControlMe
   const std::optional<std::string_view> name = classify_message(message);
   if (!name) return handler_(sender, message);
   auto& [queue, drop_count] = classes_.at(*name);
-  if ((name == other_ike_class || name == routed_ike_class) &&
+  if ((name == auth_class || name == other_ike_class || name == routed_ike_class) &&
       queue.get_byte_count() > max_ike_byte_count_for_handshakes) {
     classes_.at(sa_init_class).queue.throttle_until(loop_.get_time() + handshake_throttle_duration);
   }

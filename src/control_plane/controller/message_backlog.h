@@ -12,7 +12,8 @@ namespace ipsecgw {
 // Orders a controller's incoming messages by urgency. Heartbeats, membership and the steps of moves
 // and failovers are handled at once. The kinds whose rate devices and API clients decide wait in
 // one low-priority queue per class, and are dropped when that is full: their senders repeat them.
-// The queues are throttled for as long as the store shows a failover making progress.
+// The queues are throttled while the store shows a failover making progress, for at most a second
+// after the last change of a failed node.
 class MessageBacklog {
  public:
   // Per class. About two seconds of work, so a device gets its answer before it retransmits.
@@ -37,6 +38,7 @@ class MessageBacklog {
   EventLoop& loop_;
   Transport::MessageHandler handler_;
   std::map<std::string_view, MessageClass> classes_;  // By metric label.
+  TimePoint max_throttle_end_time_;
   std::vector<Subscription> subscriptions_;
 };
 

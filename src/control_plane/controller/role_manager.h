@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bitset>
+#include <map>
 #include <set>
 
 #include "control_plane/controller/controller_monitor.h"
@@ -13,6 +14,8 @@ namespace ipsecgw {
 struct RoleOptions {
   std::size_t controller_count = 1;  // As configured, live or not.
   Duration failure_timeout{};
+  // From this many tunnels on, and until half as many remain, the scheduler runs no shards.
+  std::size_t dedicated_scheduler_tunnel_count = 100'000;
 };
 
 // Each role belongs with the connected controller that rendezvous hashing selects. That controller
@@ -26,9 +29,13 @@ class RoleManager {
     // Never called from a table listener.
     virtual void start_shard(ShardIndex shard_index) = 0;
     virtual void stop_shard(ShardIndex shard_index) = 0;
+    // A handover of a busy shard waits, for a bounded time.
+    [[nodiscard]] virtual bool is_shard_busy(ShardIndex shard_index) const = 0;
     // As SchedulerLease::Callbacks.
     virtual void start_scheduler(const Lease& lease) = 0;
     virtual void stop_scheduler() = 0;
+    // Called periodically with whether this controller would take the lease from its holder.
+    virtual void set_scheduler_standby(bool is_standby) = 0;
     // Called periodically with the other controllers to which this one is connected.
     virtual void set_peers(const std::set<IncarnationId>& peers) = 0;
   };
@@ -45,6 +52,9 @@ class RoleManager {
 
   void handle_tick();
   void divide_shards(const Connections& connections);
+  // Returns false while the shard is busy, for at most max_busy_handover_delay.
+  [[nodiscard]] bool poll_handover(ShardIndex index);
+  void update_dedication();
   void update_scheduler(const Connections& connections);
   // Returns whether holder has been silent for long enough to lose its roles to a controller that
   // is one of connected_count.
@@ -62,6 +72,8 @@ class RoleManager {
   SchedulerLease scheduler_lease_;
   TakeoverBackoff backoff_;
   std::bitset<shard_count> running_shards_;
+  std::map<ShardIndex, TimePoint> handover_deadlines_;  // Of the shards whose handover waits.
+  bool is_spare_standby_ = false;
   std::optional<TimePoint> scheduler_loss_time_;
   Timer tick_timer_;
 };

@@ -5,6 +5,7 @@
 #include "control_plane/store/testing/test_controller.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/common/testing/virtual_event_loop.h"
+#include "shared/rpc/controller_rank.h"
 
 namespace ipsecgw {
 namespace {
@@ -14,7 +15,11 @@ constexpr std::size_t role_count = shard_count + 1;
 struct RoleHolder final : RoleManager::Listener {
   RoleHolder(EventLoop& loop, MemoryStore& store, MemoryNetwork& network, std::uint64_t seed)
       : controller(loop, store, network, seed),
-        manager(controller.context, {.controller_count = 3, .failure_timeout = 300ms}, *this) {
+        manager(controller.context,
+                {.controller_count = 3,
+                 .failure_timeout = 300ms,
+                 .dedicated_scheduler_tunnel_count = 10},
+                *this) {
     controller.transport->set_message_handler(
         std::bind_front(&RoleManager::handle_message, &manager));
   }
@@ -24,18 +29,22 @@ struct RoleHolder final : RoleManager::Listener {
     ++start_count;
   }
   void stop_shard(ShardIndex index) override { EXPECT_EQ(shards.erase(index), 1U); }
+  [[nodiscard]] bool is_shard_busy(ShardIndex /*index*/) const override { return is_busy; }
   void start_scheduler(const Lease& lease) override {
     EXPECT_FALSE(std::exchange(scheduler_lease, lease));
     ++start_count;
   }
   void stop_scheduler() override { EXPECT_TRUE(std::exchange(scheduler_lease, std::nullopt)); }
+  void set_scheduler_standby(bool value) override { is_scheduler_standby = value; }
   void set_peers(const std::set<IncarnationId>& /*peers*/) override {}
 
   TestController controller;
   RoleManager manager;
   std::set<ShardIndex> shards;
   std::optional<Lease> scheduler_lease;
+  bool is_scheduler_standby = false;
   std::size_t start_count = 0;
+  bool is_busy = false;
 };
 
 class RoleManagerTest : public testing::Test {
@@ -62,6 +71,17 @@ class RoleManagerTest : public testing::Test {
     holders_.at(seed).controller.store.set_call_policy([=] {
       return is_reachable ? Behavior{} : Behavior{.is_request_lost = true, .timeout = 1500ms};
     });
+  }
+
+  void set_tunnel_count(TunnelIndex count) {
+    Transaction transaction;
+    const auto& tunnels = holders_.begin()->second.controller.state.tunnels;
+    for (TunnelIndex index = 1; index <= 10; ++index) {
+      index <= count ? tunnels.add_put(transaction, index, {})
+                     : tunnels.add_delete(transaction, index);
+    }
+    ASSERT_TRUE(store_.apply_transaction(transaction));
+    loop_.run_for(2s);
   }
 
   void stop_store() {
@@ -107,6 +127,36 @@ class RoleManagerTest : public testing::Test {
   Timer frontend_timer_{loop_};
 };
 
+TEST_F(RoleManagerTest, RankShowsWhetherAControllerReachesTheStoreAndMostControllers) {
+  const ControllerMonitor& monitor = holders_.at(0).manager.get_monitor();
+  EXPECT_EQ(monitor.get_rank(), store_rank + majority_rank + 3);
+
+  holders_.erase(2);
+  stop_store();
+  EXPECT_EQ(monitor.get_rank(), majority_rank + 2);
+
+  holders_.erase(1);
+  loop_.run_for(1s);
+  EXPECT_EQ(monitor.get_rank(), 1U);
+}
+
+TEST_F(RoleManagerTest, StandbyIsTheControllerThatReplacesTheScheduler) {
+  loop_.run_for(2s);
+  std::erase_if(holders_,
+                [](const auto& entry) { return entry.second.scheduler_lease.has_value(); });
+  std::vector<std::uint64_t> standbys;
+  for (const auto& [seed, holder] : holders_) {
+    if (holder.is_scheduler_standby) standbys.push_back(seed);
+  }
+  ASSERT_EQ(standbys.size(), 1);
+
+  loop_.run_for(2s);
+
+  EXPECT_TRUE(holders_.at(standbys[0]).scheduler_lease.has_value());
+  for (const auto& [seed, holder] : holders_)
+    EXPECT_TRUE(seed == standbys[0] || holder.is_scheduler_standby);
+}
+
 TEST_F(RoleManagerTest, DividesAllRolesAndKeepsThem) {
   EXPECT_EQ(count_roles(0) + count_roles(1) + count_roles(2), role_count);
   for (const auto& [seed, holder] : holders_) EXPECT_GT(holder.shards.size(), role_count / 5);
@@ -115,6 +165,52 @@ TEST_F(RoleManagerTest, DividesAllRolesAndKeepsThem) {
   loop_.run_for(20s);
 
   EXPECT_EQ(count_starts(), start_count);
+}
+
+TEST_F(RoleManagerTest, SchedulerOfALargeClusterRunsShardsOnlyBesideOneOtherController) {
+  std::uint64_t scheduler = 0;
+  while (!holders_.at(scheduler).scheduler_lease) ++scheduler;
+
+  for (const auto& [tunnel_count, is_dedicated] :
+       {std::pair(9U, false), {10, true}, {5, true}, {4, false}, {10, true}}) {
+    set_tunnel_count(tunnel_count);
+    EXPECT_EQ(count_shards(scheduler) == 0, is_dedicated) << "tunnel_count=" << tunnel_count;
+    EXPECT_EQ(count_roles(0) + count_roles(1) + count_roles(2), role_count);
+  }
+  holders_.erase((scheduler + 1) % 3);
+  loop_.run_for(450ms);
+
+  EXPECT_GT(count_shards(scheduler), shard_count / 8);
+  EXPECT_EQ(count_shards(scheduler) + count_shards((scheduler + 2) % 3), shard_count);
+}
+
+TEST_F(RoleManagerTest, TakeoverOfTheSchedulerAmongSixControllersMovesNoShard) {
+  for (std::uint64_t seed = 3; seed < 6; ++seed) start_controller(seed);
+  set_tunnel_count(10);
+  loop_.run_for(2s);
+  for (const auto& [seed, holder] : holders_) {
+    EXPECT_EQ(holder.shards.empty(), holder.scheduler_lease || holder.is_scheduler_standby) << seed;
+  }
+  std::erase_if(holders_,
+                [](const auto& entry) { return entry.second.scheduler_lease.has_value(); });
+  const std::size_t start_count = count_starts();
+
+  loop_.run_for(5s);
+
+  EXPECT_EQ(count_starts(), start_count + 1);
+}
+
+TEST_F(RoleManagerTest, HandoverOfABusyShardWaitsForOneSecond) {
+  for (auto& [seed, holder] : holders_) holder.is_busy = true;
+  start_controller(3);
+  loop_.run_for(1800ms);
+  EXPECT_EQ(count_shards(3), 0);
+  EXPECT_TRUE(holders_.at(0).controller.state.shard_holders.is_in_service(
+      holders_.at(3).controller.transport->get_local_member().incarnation));
+
+  loop_.run_for(500ms);
+
+  EXPECT_GT(count_shards(3), shard_count / 8);
 }
 
 TEST_F(RoleManagerTest, TakesOverFromCrashedSchedulerAndFencesItsWrites) {

@@ -1,6 +1,9 @@
 #include "control_plane/controller/steering_publisher.h"
 
+#include <algorithm>
+
 #include "control_plane/placement/shared_commitment.h"
+#include "control_plane/store/learned_routes.h"
 #include "control_plane/store/tunnel_liveness.h"
 #include "shared/common/proto_conversion.h"
 
@@ -78,6 +81,9 @@ int append_tunnel(const ClusterState& state, const std::string& group, TunnelInd
   const proto::SessionRecord* session = state.sessions.find_record(index);
   tunnel.set_is_withdrawn(are_routes_withdrawn(record, session));
   tunnel.set_peer_address(get_peer_address(session));
+  const proto::BgpRecord& bgp = get_routing_bgp_record(record, session);
+  *tunnel.mutable_learned_routes() = bgp.learned();
+  tunnel.set_learned_routes_digest(bgp.routes_digest());
   tunnel.set_committed_packets_per_second(record.committed_rate().packets_per_second());
   tunnel.set_outbound_committed_packets_per_second(
       to_proto(get_commitment(record).outbound).packets_per_second());
@@ -92,7 +98,37 @@ int append_tunnel(const ClusterState& state, const std::string& group, TunnelInd
     tunnel.set_is_target_active(placement->is_active());
     if (placement->has_standby()) *tunnel.mutable_standby() = placement->standby();
   }
-  return record.remote_prefixes_size();
+  return record.remote_prefixes_size() + static_cast<int>(bgp.learned_prefix_count());
+}
+
+// Each pass overlaps the cache misses of one level of the records' pointers.
+void prefetch_tunnels(const ClusterState& state, const absl::btree_set<TunnelIndex>& indexes,
+                      TunnelIndex first_index) {
+  std::vector<TunnelIndex> next_indexes;
+  for (auto index = indexes.lower_bound(first_index);
+       index != indexes.end() && next_indexes.size() < SteeringPublisher::max_update_entry_count;
+       ++index) {
+    next_indexes.push_back(*index);
+  }
+  for (const TunnelIndex index : next_indexes) {
+    state.tunnels.prefetch_entry(index);
+    state.sessions.prefetch_entry(index);
+    state.placements.prefetch_entry(index);
+  }
+  for (const TunnelIndex index : next_indexes) {
+    if (const proto::TunnelRecord* tunnel = state.tunnels.find_record(index)) {
+      state.networks.prefetch_entry(tunnel->vni());
+      __builtin_prefetch(&tunnel->tenant());
+      __builtin_prefetch(&tunnel->committed_rate());
+      __builtin_prefetch(tunnel->remote_prefixes().data());
+    }
+    if (const auto* session = state.sessions.find_record(index))
+      __builtin_prefetch(&session->peer());
+    if (const proto::PlacementRecord* placement = state.placements.find_record(index)) {
+      __builtin_prefetch(&placement->worker());
+      __builtin_prefetch(&placement->standby());
+    }
+  }
 }
 
 void set_store_position(const ControllerContext& context, proto::SteeringUpdate& update) {
@@ -112,6 +148,12 @@ absl::btree_set<Key> collect_keys(const Table<Key, Record>& table) {
 bool SteeringPublisher::Stream::has_pending_entries() const {
   return is_membership_pending || !pending_owners.empty() || !pending_vnis.empty() ||
          !pending_tunnels.empty();
+}
+
+bool SteeringPublisher::Stream::can_send_update() const {
+  if (unacknowledged_messages.empty()) return has_pending_entries();
+  return unacknowledged_messages.size() < max_unacknowledged_count &&
+         pending_vnis.size() + pending_tunnels.size() >= max_update_entry_count;
 }
 
 template <typename Key>
@@ -184,6 +226,8 @@ void SteeringPublisher::handle_message(const Member& sender, const proto::Contro
     set_store_position(context_, *heartbeat.mutable_steering_update());
     heartbeat.mutable_steering_update()->set_controller_rank(get_rank_());
     heartbeat.mutable_steering_update()->set_has_old_configuration(context_.is_mirror_outdated());
+    heartbeat.mutable_steering_update()->set_is_dedicated_scheduler(
+        context_.is_dedicated_scheduler);
     context_.transport.send_message(sender.incarnation, std::move(heartbeat));
   }
   handle_subscription(sender.incarnation, message.steering_subscription());
@@ -238,7 +282,9 @@ void SteeringPublisher::watch_tables() {
             previous == nullptr ? nullptr : &previous->record;
         if (get_peer_address(previous_session) != get_peer_address(&current->record) ||
             are_routes_withdrawn(*tunnel, previous_session) !=
-                are_routes_withdrawn(*tunnel, &current->record)) {
+                are_routes_withdrawn(*tunnel, &current->record) ||
+            get_routing_bgp_record(*tunnel, previous_session).routes_digest() !=
+                get_routing_bgp_record(*tunnel, &current->record).routes_digest()) {
           mark_pending(tunnel_changes_, index);
         }
       }));
@@ -268,7 +314,7 @@ void SteeringPublisher::schedule_updates() {
   if (update_timer_.is_pending()) return;
   update_timer_.start_once(0s, [this] {
     for (auto& [frontend, stream] : streams_) {
-      if (!stream.unacknowledged_message) send_update(frontend, stream);
+      if (stream.can_send_update()) send_updates(frontend, stream);
     }
   });
 }
@@ -294,11 +340,15 @@ void SteeringPublisher::handle_subscription(const IncarnationId& frontend,
   Stream& stream = iterator->second;
   stream.expiry_time = context_.loop.get_time() + stream_timeout;
   if (subscription.subscription_id() == stream.subscription_id &&
-      subscription.stream_id() == stream.stream_id &&
-      subscription.sequence_number() == stream.sequence_number) {
-    stream.unacknowledged_message.reset();
+      subscription.stream_id() == stream.stream_id) {
+    auto& messages = stream.unacknowledged_messages;
+    while (!messages.empty() &&
+           messages.front().steering_update().sequence_number() <= subscription.sequence_number()) {
+      messages.pop_front();
+      stream.resend_time = context_.loop.get_time() + resend_timeout;
+    }
   }
-  send_update(frontend, stream);
+  send_updates(frontend, stream);
 }
 
 // The loss of the store takes a second to notice, so this does not depend on it.
@@ -341,15 +391,18 @@ SteeringPublisher::Stream SteeringPublisher::create_stream(
   return stream;
 }
 
-void SteeringPublisher::send_update(const IncarnationId& frontend, Stream& stream) {
-  if (!stream.unacknowledged_message) {
-    if (!stream.has_pending_entries()) return;
-    stream.unacknowledged_message = build_update(frontend, stream);
-  } else if (context_.loop.get_time() < stream.resend_time) {
-    return;
+void SteeringPublisher::send_updates(const IncarnationId& frontend, Stream& stream) {
+  if (context_.loop.get_time() >= stream.resend_time) {
+    for (const proto::ControlMessage& message : stream.unacknowledged_messages) {
+      context_.transport.send_message(frontend, message);
+    }
+    stream.resend_time = context_.loop.get_time() + resend_timeout;
   }
+  if (!stream.can_send_update()) return;
+  context_.transport.send_message(
+      frontend, stream.unacknowledged_messages.emplace_back(build_update(frontend, stream)));
   stream.resend_time = context_.loop.get_time() + resend_timeout;
-  context_.transport.send_message(frontend, *stream.unacknowledged_message);
+  if (stream.can_send_update()) schedule_updates();
 }
 
 proto::ControlMessage SteeringPublisher::build_update(const IncarnationId& frontend,
@@ -366,22 +419,27 @@ proto::ControlMessage SteeringPublisher::build_update(const IncarnationId& front
   stream.is_membership_pending = false;
 
   std::size_t entry_count = 0;
-  const auto consume_keys = [&entry_count](auto& keys, const auto& append_entry) {
+  const auto consume_keys = [&entry_count](auto& keys, const auto& first_key,
+                                           const auto& append_entry) {
     int prefix_count = 0;
+    auto key = keys.lower_bound(first_key);
     for (; !keys.empty() && entry_count < max_update_entry_count &&
            prefix_count < max_update_prefix_count;
          ++entry_count) {
-      prefix_count += append_entry(*keys.begin());
-      keys.erase(keys.begin());
+      if (key == keys.end()) key = keys.begin();
+      prefix_count += append_entry(*key);
+      key = keys.erase(key);
     }
   };
-  consume_keys(stream.pending_owners, [&](const OwnerId& owner) {
+  consume_keys(stream.pending_owners, OwnerId{}, [&](const OwnerId& owner) {
     append_node(state, owner, update);
     return 0;
   });
-  consume_keys(stream.pending_vnis,
+  consume_keys(stream.pending_vnis, Vni{},
                [&](Vni vni) { return append_network(state, stream.group, vni, update); });
-  consume_keys(stream.pending_tunnels, [&](TunnelIndex index) {
+  prefetch_tunnels(state, stream.pending_tunnels, stream.next_tunnel_index);
+  consume_keys(stream.pending_tunnels, stream.next_tunnel_index, [&](TunnelIndex index) {
+    stream.next_tunnel_index = index + 1;
     return append_tunnel(state, stream.group, index, context_.loop.get_wall_time(), update);
   });
   if (stream.missing_revision != 0) {

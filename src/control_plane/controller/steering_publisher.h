@@ -3,8 +3,8 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <map>
-#include <optional>
 
 #include "control_plane/store/controller_context.h"
 #include "control_plane/store/history_marks.h"
@@ -19,6 +19,8 @@ class SteeringPublisher {
   static constexpr std::size_t max_update_entry_count = 512;
   // The networks of an update end once they have this many prefixes, and so do its tunnels.
   static constexpr int max_update_prefix_count = 1024;
+  // While whole updates are pending, this many may be unacknowledged, and otherwise one.
+  static constexpr std::size_t max_unacknowledged_count = 4;
   // A front end that has been silent for this long gets a new stream when it returns. If its table
   // was complete at most this long ago, a new stream names only the entries that changed since.
   static constexpr Duration stream_timeout = 10s;
@@ -41,7 +43,7 @@ class SteeringPublisher {
     Revision missing_revision = 0;      // Set if the stream has_old_configuration.
     std::uint64_t sequence_number = 0;  // Of the last update sent.
     TimePoint expiry_time;
-    std::optional<proto::ControlMessage> unacknowledged_message;
+    std::deque<proto::ControlMessage> unacknowledged_messages;
     TimePoint resend_time;
 
     // What the next updates must name. Values are read when an update is built.
@@ -49,8 +51,11 @@ class SteeringPublisher {
     absl::btree_set<OwnerId> pending_owners;
     absl::btree_set<Vni> pending_vnis;
     absl::btree_set<TunnelIndex> pending_tunnels;
+    // Pending tunnels take turns, so that those with changing routes cannot starve the others.
+    TunnelIndex next_tunnel_index = 0;
 
     [[nodiscard]] bool has_pending_entries() const;
+    [[nodiscard]] bool can_send_update() const;
   };
 
   // The keys of one kind that changed after history_revision_, with the revision of the last
@@ -79,8 +84,8 @@ class SteeringPublisher {
   // Whether the mirror has every revision that was reported when frontend first asked for a table.
   [[nodiscard]] bool poll_first_table(const IncarnationId& frontend);
   [[nodiscard]] Stream create_stream(const proto::SteeringSubscription& subscription);
-  // Sends the next update if the last is acknowledged, or repeats the last if that is due.
-  void send_update(const IncarnationId& frontend, Stream& stream);
+  // Repeats the unacknowledged updates if that is due, and sends the next one if there is room.
+  void send_updates(const IncarnationId& frontend, Stream& stream);
   [[nodiscard]] proto::ControlMessage build_update(const IncarnationId& frontend,
                                                    Stream& stream) const;
 

@@ -75,6 +75,11 @@ interface Tunnel {
   peer_id: string;
   peer_endpoint: string | null;
   remote_prefixes: string[];
+  bgp_peer_as: number | null;
+  bgp_state: string | null;
+  bgp_last_error: string | null;
+  bgp_learned_prefix_count: number | null;
+  bgp_max_prefixes: number;
   authentication: string;
   gateway_id: string;
   gateway_address: string | null;
@@ -97,6 +102,12 @@ interface TunnelPage {
   offset: number;
   previous_page_token: string | null;
   next_page_token: string | null;
+}
+
+interface TunnelRoutes {
+  learned: {prefix: string; as_path: number[]; med: number; is_selected: boolean}[];
+  advertised: {prefix: string}[];
+  rejected: {prefix: string; reason: string}[];
 }
 
 interface TunnelEvent {

@@ -4,6 +4,7 @@
 
 #include "control_plane/catalog/not_found_error.h"
 #include "control_plane/ike/network_selectors.h"
+#include "control_plane/store/remote_users.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/crypto/pem.h"
 
@@ -38,15 +39,7 @@ Expected<ClientProfile> ClientProfile::create(const ClusterState& state,
                                       : "certificate_id");
   }
   ASSIGN_OR_RETURN(const auto* endpoint, find_endpoint(state, user, network));
-  const proto::NetworkRecord& network_record = *state.networks.find_record(endpoint->vni());
-  const auto* group = state.frontend_groups.find_record(network_record.frontend_group());
-  const auto* authority = state.gateway_authority.find_record("");
-  if (group == nullptr || authority == nullptr) {
-    return make_error(ErrorCode::unavailable,
-                      "front-end group '{}' has no address or certificate yet",
-                      network_record.frontend_group());
-  }
-  ClientProfile profile{user, *endpoint, *group, authority->certificate()};
+  ASSIGN_OR_RETURN(ClientProfile profile, create_for_endpoint(state, user, *endpoint));
   if (!uses_password) {
     profile.certificate_id = ike::Identity::from_proto(user.certificate_id());
     const proto::TenantRecord* tenant = state.tenants.find_record(user.tenant());
@@ -55,7 +48,22 @@ Expected<ClientProfile> ClientProfile::create(const ClusterState& state,
           as_byte_span(tenant->ca_bundle().certificates(0)), crypto::certificate_label);
     }
   }
-  absl::c_transform(endpoint->routes(), std::back_inserter(profile.routes), to_ip_prefix);
+  return profile;
+}
+
+Expected<ClientProfile> ClientProfile::create_for_endpoint(
+    const ClusterState& state, const proto::UserRecord& user,
+    const proto::RemoteEndpointRecord& endpoint) {
+  const proto::NetworkRecord& network_record = *state.networks.find_record(endpoint.vni());
+  const auto* group = state.frontend_groups.find_record(network_record.frontend_group());
+  const auto* authority = state.gateway_authority.find_record("");
+  if (group == nullptr || authority == nullptr) {
+    return make_error(ErrorCode::unavailable,
+                      "front-end group '{}' has no address or certificate yet",
+                      network_record.frontend_group());
+  }
+  ClientProfile profile{user, endpoint, *group, authority->certificate()};
+  profile.routes = list_user_routes(endpoint, user.groups());
   if (profile.routes.empty()) profile.routes = ike::list_selector_prefixes(network_record);
   return profile;
 }

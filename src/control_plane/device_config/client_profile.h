@@ -22,6 +22,11 @@ struct ClientProfile {
                                                       const std::optional<std::string>& network,
                                                       std::optional<SignInMethod> method);
 
+  // user has only the name and the groups that the endpoint's RADIUS server knows.
+  [[nodiscard]] static Expected<ClientProfile> create_for_endpoint(
+      const ClusterState& state, const proto::UserRecord& user,
+      const proto::RemoteEndpointRecord& endpoint);
+
   [[nodiscard]] std::string get_connection_name() const;
   [[nodiscard]] std::string get_gateway_address() const;
   // The clients of Apple and Windows cannot use other ports than 500 and 4500.
@@ -36,6 +41,7 @@ struct ClientProfile {
   // The authority of the user's certificate. Empty unless the tenant has exactly one.
   std::string client_authority_pem;
   ClientKeyType key_type = ClientKeyType::rsa;  // Of the user's certificate.
+  bool uses_eap_tls = false;                    // Only for strongSwan.
 };
 
 [[nodiscard]] Expected<std::string> render_strongswan_profile(const ClientProfile& profile);

@@ -7,9 +7,10 @@
 #include <vector>
 
 #include "control_plane/device_config/device_identities.h"
-#include "control_plane/device_config/inside_address_notice.h"
+#include "control_plane/device_config/tunnel_interface.h"
 #include "control_plane/ike/algorithm_policy.h"
 #include "control_plane/ike/limits.h"
+#include "control_plane/store/bgp_settings.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -291,7 +292,9 @@ Expected<std::string> render_libreswan_config(const proto::TenantRecord& tenant,
       fmt::arg("name", tunnel.name()), fmt::arg("peer_id", identities.device.to_string()),
       fmt::arg("connection", connection),
       fmt::arg("connection_pattern", absl::StrReplaceAll(connection, {{".", "[.]"}})),
-      fmt::arg("notice", authentication.notice + format_inside_address_notice(tunnel)),
+      fmt::arg("notice", authentication.notice + (has_bgp(tunnel)
+                                                      ? format_bgp_interface_notice(tunnel, "dummy")
+                                                      : format_inside_address_notice(tunnel))),
       fmt::arg("load_commands", authentication.load_commands));
   std::vector<std::string> sections;
   for (const LibreswanConnection& section : connections) {

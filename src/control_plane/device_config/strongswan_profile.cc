@@ -21,6 +21,11 @@ constexpr std::string_view certificate_notice = R"(#   x509/{0}.pem: the user's 
 #   private/{0}.pem: its key
 #   x509ca/: one file for each of its authorities)";
 
+constexpr std::string_view eap_tls_notice =
+    R"(#   x509/{0}.pem: the user's certificate, which has that name as an alternative name
+#   private/{0}.pem: its key
+#   x509ca/: the authority of the RADIUS server's certificate)";
+
 constexpr std::string_view sections_template = R"(    vips = 0.0.0.0, ::
     send_cert = always
     local {{
@@ -34,6 +39,12 @@ constexpr std::string_view sections_template = R"(    vips = 0.0.0.0, ::
 
 std::string format_local_settings(const ClientProfile& profile) {
   const proto::UserRecord& user = profile.user;
+  // The gateway has authenticated itself first, and selects the server.
+  if (profile.uses_eap_tls) {
+    return fmt::format(
+        "      auth = eap-tls\n      certs = {0}.pem\n      id = \"{0}\"\n      aaa_id = %any\n",
+        user.name());
+  }
   if (!profile.certificate_id) {
     // Without the type, strongSwan would send a name such as 10.0.0.1 as four bytes.
     return fmt::format("      auth = eap-mschapv2\n      id = \"fqdn:{}\"\n", user.name());
@@ -50,7 +61,8 @@ std::string format_local_settings(const ClientProfile& profile) {
 Expected<std::string> render_strongswan_profile(const ClientProfile& profile) {
   const proto::UserRecord& user = profile.user;
   const std::string credential_notice =
-      profile.certificate_id
+      profile.uses_eap_tls ? fmt::format(eap_tls_notice, user.name())
+      : profile.certificate_id
           ? fmt::format(certificate_notice, user.name(), ike::to_string(user.certificate_id()))
           : fmt::format(password_notice, "fqdn:" + user.name());
   const SwanctlAuthentication authentication{

@@ -7,9 +7,10 @@
 #include <array>
 
 #include "control_plane/device_config/device_identities.h"
-#include "control_plane/device_config/inside_address_notice.h"
+#include "control_plane/device_config/tunnel_interface.h"
 #include "control_plane/ike/algorithm_policy.h"
 #include "control_plane/ike/negotiation.h"
+#include "control_plane/store/bgp_settings.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -35,7 +36,7 @@ constexpr std::string_view swanctl_template =
       {connection} {{
         local_ts = {device_prefixes}
         remote_ts = {network_prefixes}
-        esp_proposals = {esp_proposals}
+{interface_settings}        esp_proposals = {esp_proposals}
         rekey_time = {child_lifetime}s
         life_time = {child_hard_lifetime}s
         start_action = start
@@ -46,6 +47,11 @@ constexpr std::string_view swanctl_template =
   }}
 }}
 {secrets})";
+
+// The wide selectors then apply only to packets that are routed to the XFRM interface.
+constexpr std::string_view interface_template = R"(        if_id_in = {0}
+        if_id_out = {0}
+)";
 
 constexpr std::string_view psk_template = R"(    local {{
       auth = psk
@@ -251,7 +257,7 @@ std::string render_swanctl_connection(const proto::TunnelRecord& tunnel,
                                       const ike::TunnelSelectors& selectors,
                                       const proto::FrontendGroupRecord& group,
                                       const SwanctlAuthentication& authentication) {
-  const bool is_remote_client = tunnel.remote_prefixes().empty();
+  const bool is_remote_client = tunnel.remote_prefixes().empty() && !has_bgp(tunnel);
   // A remote client must not reopen a session that an administrator has ended. A gateway
   // that initiates replaces the SAs that it closes, so the device would add duplicates.
   const bool reopens_closed_sa = !is_remote_client && tunnel.peer_address().empty();
@@ -262,6 +268,7 @@ std::string render_swanctl_connection(const proto::TunnelRecord& tunnel,
   std::vector<std::string> network_prefixes;
   std::ranges::transform(selectors.gateway_prefixes, std::back_inserter(network_prefixes),
                          &IpPrefix::to_string);
+  const std::uint64_t interface_number = get_interface_number(tunnel);
   // strongSwan 5 refuses a file that names ML-KEM.
   const ike::IkePolicy ike_policy = ike::omit_optional_kems(ike::make_ike_policy(tunnel));
   return fmt::format(
@@ -283,7 +290,12 @@ std::string render_swanctl_connection(const proto::TunnelRecord& tunnel,
       fmt::arg("authentication", authentication.sections),
       fmt::arg("device_prefixes", fmt::join(device_prefixes, ", ")),
       fmt::arg("network_prefixes", fmt::join(network_prefixes, ", ")),
-      fmt::arg("inside_notice", format_inside_address_notice(tunnel)),
+      fmt::arg("inside_notice",
+               has_bgp(tunnel) ? format_bgp_interface_notice(
+                                     tunnel, fmt::format("xfrm dev lo if_id {}", interface_number))
+                               : format_inside_address_notice(tunnel)),
+      fmt::arg("interface_settings",
+               has_bgp(tunnel) ? fmt::format(interface_template, interface_number) : ""),
       fmt::arg("secrets", authentication.secrets));
 }
 

@@ -26,8 +26,8 @@ struct SwanctlAuthentication {
   std::string secrets;
 };
 
-// As render_swanctl_config(). A tunnel without remote_prefixes is a remote client's, which leases
-// its address and uses MOBIKE.
+// As render_swanctl_config(). A tunnel without remote_prefixes or BGP is a remote client's, which
+// leases its address and uses MOBIKE.
 [[nodiscard]] std::string render_swanctl_connection(const proto::TunnelRecord& tunnel,
                                                     const ike::TunnelSelectors& selectors,
                                                     const proto::FrontendGroupRecord& group,

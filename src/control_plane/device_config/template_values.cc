@@ -5,10 +5,13 @@
 
 #include <algorithm>
 
+#include "control_plane/device_config/bgp_values.h"
 #include "control_plane/device_config/device_identities.h"
+#include "control_plane/device_config/tunnel_interface.h"
 #include "control_plane/ike/algorithm_policy.h"
 #include "control_plane/ike/encoding/algorithm_names.h"
 #include "control_plane/ike/limits.h"
+#include "control_plane/store/bgp_settings.h"
 #include "shared/common/inside_address.h"
 
 namespace ipsecgw {
@@ -17,9 +20,6 @@ namespace {
 using OrderedJson = nlohmann::ordered_json;
 
 constexpr std::string_view identity_symbols = "._@+:-";
-constexpr std::uint32_t default_device_mtu = 1400;
-// Juniper's st0 has the fewest units.
-constexpr std::uint64_t interface_number_count = 16'000;
 
 bool has_only_characters(std::string_view text, std::string_view symbols) {
   return std::ranges::all_of(text, [&](char character) {
@@ -44,24 +44,13 @@ const char* get_identity_type_name(ike::IdentityType type) {
   }
 }
 
-OrderedJson describe_prefix(const IpPrefix& prefix) {
-  const IpAddress all_ones = prefix.address.fill_host_bits(0, true);
-  return {{"text", prefix.to_string()},
-          {"address", prefix.address.to_string()},
-          {"mask", all_ones.fill_host_bits(prefix.length, false).to_string()},
-          {"wildcard",
-           all_ones.fill_host_bits(0, false).fill_host_bits(prefix.length, true).to_string()},
-          {"is_ipv4", prefix.address.is_ipv4()}};
-}
-
-// Returns the lowest host of the subnet that is not the gateway.
-IpAddress select_device_address(const InsideAddress& inside) {
-  const ByteSpan subnet_bytes = inside.subnet.address.get_bytes();
-  std::string bytes = copy_to_string(subnet_bytes);
-  const bool has_two_addresses = inside.subnet.length + 1U == inside.address.get_bit_count();
-  if (!has_two_addresses) ++bytes.back();
-  if (to_ip_address(bytes) == inside.address) ++bytes.back();
-  return to_ip_address(bytes);
+Expected<OrderedJson> make_common_values(const DeviceTunnel& tunnel, bool has_ipv6) {
+  ASSIGN_OR_RETURN(OrderedJson bgp, make_bgp_values(tunnel, has_ipv6));
+  return OrderedJson{{"tenant", tunnel.record.tenant()},
+                     {"name", tunnel.record.name()},
+                     {"label", get_interface_label(tunnel.record)},
+                     {"interface_number", get_interface_number(tunnel.record)},
+                     {"bgp", std::move(bgp)}};
 }
 
 class TemplateValueBuilder {
@@ -76,21 +65,17 @@ class TemplateValueBuilder {
 
   Expected<OrderedJson> build_values() {
     if (!accepts_any_tunnel_) RETURN_IF_ERROR(check_tunnel());
-    values_ = {
-        {"tenant", record_.tenant()},
-        {"name", record_.name()},
-        // FortiOS allows 15 characters.
-        {"label", fmt::format("ipsecgw-{:06x}", record_.uid() & 0xff'ffffU)},
-        {"interface_number", 1 + record_.uid() % interface_number_count},
-        {"gateway",
-         {{"text", gateway_address_.to_string()}, {"is_ipv4", gateway_address_.is_ipv4()}}},
-        {"ike_port", tunnel_.group.ike_endpoint().port()},
-        {"nat_t_port", tunnel_.group.nat_t_endpoint().port()},
-        {"mtu", record_.mtu() == 0 ? default_device_mtu : record_.mtu()},
-        {"gateway_initiates", !record_.peer_address().empty()},
-        {"uses_certificates", record_.uses_certificates()},
-        {"has_built_in_certificate", tunnel_.tenant.gateway_certificate().names().empty()},
-        {"must_request_gateway_id", record_.uses_certificates() || record_.has_shared_psk()}};
+    ASSIGN_OR_RETURN(values_, make_common_values(tunnel_, has_ipv6_));
+    values_.update(
+        {{"gateway",
+          {{"text", gateway_address_.to_string()}, {"is_ipv4", gateway_address_.is_ipv4()}}},
+         {"ike_port", tunnel_.group.ike_endpoint().port()},
+         {"nat_t_port", tunnel_.group.nat_t_endpoint().port()},
+         {"mtu", get_device_mtu(record_)},
+         {"gateway_initiates", !record_.peer_address().empty()},
+         {"uses_certificates", record_.uses_certificates()},
+         {"has_built_in_certificate", tunnel_.tenant.gateway_certificate().names().empty()},
+         {"must_request_gateway_id", record_.uses_certificates() || record_.has_shared_psk()}});
     RETURN_IF_ERROR(add_identities());
     if (!record_.uses_certificates()) RETURN_IF_ERROR(add_psk());
     RETURN_IF_ERROR(
@@ -239,7 +224,8 @@ class TemplateValueBuilder {
   }
 
   Expected<void> add_selectors() {
-    ike::TunnelSelectors selectors = tunnel_.selectors;
+    const bool is_policy_based = capabilities_.value("is_policy_based", false);
+    ike::TunnelSelectors selectors = is_policy_based ? tunnel_.policy_selectors : tunnel_.selectors;
     const auto is_omitted = [this](const IpPrefix& prefix) {
       return !has_ipv6_ && !prefix.address.is_ipv4();
     };
@@ -247,7 +233,7 @@ class TemplateValueBuilder {
                                       std::erase_if(selectors.gateway_prefixes, is_omitted) >
                                   0;
     values_["selects_gateway_address"] = std::ranges::any_of(
-        selectors.gateway_prefixes,
+        tunnel_.policy_selectors.gateway_prefixes,
         [this](const IpPrefix& prefix) { return prefix.contains(gateway_address_); });
     for (const auto& [key, prefixes] :
          {std::pair("device_prefixes", selectors.device_prefixes),
@@ -308,9 +294,24 @@ class TemplateValueBuilder {
 
 }  // namespace
 
+OrderedJson describe_prefix(const IpPrefix& prefix) {
+  const IpAddress all_ones = prefix.address.fill_host_bits(0, true);
+  return {{"text", prefix.to_string()},
+          {"address", prefix.address.to_string()},
+          {"mask", all_ones.fill_host_bits(prefix.length, false).to_string()},
+          {"wildcard",
+           all_ones.fill_host_bits(0, false).fill_host_bits(prefix.length, true).to_string()},
+          {"is_ipv4", prefix.address.is_ipv4()}};
+}
+
 Expected<OrderedJson> make_template_values(const OrderedJson& capabilities,
                                            const DeviceTunnel& tunnel) {
-  return TemplateValueBuilder(capabilities, tunnel).build_values();
+  if (!capabilities.value("is_routing_daemon", false)) {
+    return TemplateValueBuilder(capabilities, tunnel).build_values();
+  }
+  if (has_bgp(tunnel.record)) return make_common_values(tunnel, /*has_ipv6=*/true);
+  return make_field_error(ErrorCode::failed_precondition, "bgp_peer_as",
+                          "is not set, and this device's file has only the BGP session");
 }
 
 }  // namespace ipsecgw

@@ -12,12 +12,16 @@ namespace ipsecgw {
 // All that a device's configuration depends on.
 struct DeviceTunnel {
   const proto::TenantRecord& tenant;
+  const proto::NetworkRecord& network;
   const proto::TunnelRecord& record;
   const ike::TunnelSelectors& selectors;
+  const ike::TunnelSelectors& policy_selectors;  // A result of make_policy_selectors().
   const proto::FrontendGroupRecord& group;
   ByteSpan psk;
   ByteSpan ppk;  // Empty for none.
 };
+
+[[nodiscard]] nlohmann::ordered_json describe_prefix(const IpPrefix& prefix);
 
 // Returns the values that a template may name. capabilities is the content of a device's JSON file.
 // Users' text is included only if the device reads each of its characters as text.

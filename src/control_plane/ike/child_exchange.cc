@@ -4,6 +4,7 @@
 #include "control_plane/ike/exchanges.h"
 #include "control_plane/ike/follow_up.h"
 #include "control_plane/ike/limits.h"
+#include "control_plane/ike/recovery.h"
 
 namespace ipsecgw::ike {
 namespace {
@@ -217,7 +218,8 @@ Negotiated<void> check_child_exchange_allowed(const IkeSa& sa) {
 // old_child is null for an additional child.
 void add_requested_child(Transition& transition, IkeSa& sa, const ChildTerms& terms,
                          Spi inbound_spi, ChildSa* old_child, const KeyAgreement& agreement) {
-  const ChildSa& child = add_child(transition, sa, terms, inbound_spi, agreement);
+  ChildSa& child = add_child(transition, sa, terms, inbound_spi, agreement);
+  review_requested_child(sa, old_child, child);
   report_child(transition,
                old_child != nullptr ? EventKind::child_rekeyed : EventKind::child_created,
                Side::peer, child);

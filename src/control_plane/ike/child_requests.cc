@@ -68,7 +68,9 @@ std::optional<ChildSelectors> find_next_request(const Transition& transition,
     return std::nullopt;
   }
   for (const ChildSelectors& selectors : refused) covered.push_back(&selectors);
-  const MissingSelectors missing = find_missing_selectors(required, covered);
+  const bool needs_coverage = child_count == 0 || !transition.policy.accepts_partial_coverage;
+  const MissingSelectors missing =
+      needs_coverage ? find_missing_selectors(required, covered) : MissingSelectors();
   // As in a handshake, one child has both address families.
   if (!missing.whole_pairs.empty()) return covered.empty() ? required : missing.whole_pairs.front();
   for (const ChildSelectors& known : requests.known_selectors) {
@@ -81,6 +83,7 @@ std::optional<ChildSelectors> find_next_request(const Transition& transition,
       return selectors;
     }
   }
+  if (!needs_coverage) return std::nullopt;
   if (!missing.remainders.empty()) return missing.remainders.front();
   const auto crossed = find_crossed_selectors(transition.state, required, refused);
   return crossed.empty() ? std::nullopt : std::optional(crossed.front());

@@ -513,6 +513,25 @@ TEST_F(ChildRequestsTest, PeerWithOneChildGetsARequestOnlyIfItHasNone) {
   EXPECT_TRUE(can_carry_traffic());
 }
 
+TEST_F(ChildRequestsTest, AcceptedPartialCoverageCausesARequestOnlyForALostChild) {
+  gateway.policy.accepts_partial_coverage = true;
+  change_prefixes({"0.0.0.0/0"});
+  set_peer_prefixes({"10.1.0.0/24", "10.1.2.0/24"});
+  peer.policy.creates_child_per_prefix_pair = true;
+  connect_peer();
+  peer.policy.creates_child_per_prefix_pair = false;
+  run_for(10min);
+  EXPECT_EQ(peer.count_events(EventKind::negotiation_failed), 0U);
+  ASSERT_EQ(count_children(), 2U);
+
+  peer.start_child_deletion(peer.session.get_children().at(0).sa_id());
+  run_for(3s);
+
+  EXPECT_TRUE(can_reach("10.1.0.1") && can_reach("10.1.2.1"));
+  run_for(1min);
+  EXPECT_EQ(count_children(), 2U);
+}
+
 TEST_F(ChildRequestsTest, PacketsTakeTheNarrowerOfTwoNestedChildrenInEitherOrder) {
   change_prefixes({"10.1.0.0/23"});
   for (const auto& [first, second] :

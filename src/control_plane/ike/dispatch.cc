@@ -9,6 +9,7 @@
 #include "control_plane/ike/mobike.h"
 #include "control_plane/ike/outbound_selection.h"
 #include "control_plane/ike/path_check.h"
+#include "control_plane/ike/recovery.h"
 
 namespace ipsecgw::ike {
 namespace {
@@ -40,6 +41,9 @@ Negotiated<Payloads> answer_request(Transition& transition, IkeSa& sa, const Hea
                                     const PayloadChain& chain, const Path& path) {
   ASSIGN_OR_RETURN(const Payloads request, parse_payloads(chain));
   if (header.exchange_type == ExchangeType::informational) {
+    if (request.deletes_ike_sa && handle_missed_rekey(transition, sa, header.message_id)) {
+      return Payloads();
+    }
     Payloads response = answer_informational(transition, sa, request);
     if (sa.uses_mobike) answer_mobike_notifies(transition, sa, header, path, request, response);
     return response;
@@ -91,6 +95,20 @@ void process_new_request(Transition& transition, IkeSa& sa, const Header& header
   }
 }
 
+// A peer that repeats IKE_AUTH has ignored each request that overtook the response. The replacement
+// of an unusable first child waits for such a request, so its backoff starts again. The limit keeps
+// a replay from sustaining the IKE SA of a dead peer.
+void restart_overtaking_request(Transition& transition, IkeSa& sa, const Path& path) {
+  if (!sa.request || path != sa.path ||
+      (sa.find_task<CreateChildTask>() == nullptr && !sa.awaits_recovery_answer()) ||
+      sa.request->prompted_transmission_count >= transition.policy.max_transmission_count) {
+    return;
+  }
+  ++sa.request->prompted_transmission_count;
+  sa.request->transmission_count = 0;
+  transition.transmit_request(sa);
+}
+
 // Any message ID from next_peer_message_id up is accepted, because the IDs of liveness checks are
 // not stored. Every other request is stored with its ID, so it is never executed twice.
 Expected<void> dispatch_request(Transition& transition, IkeSa& sa, const Header& header,
@@ -102,7 +120,9 @@ Expected<void> dispatch_request(Transition& transition, IkeSa& sa, const Header&
   if (std::uint64_t{header.message_id} + 1 == sa.next_peer_message_id) {
     // One response answers all fragments of a retransmission (RFC 7383, section 2.6.1).
     const auto fragment = find_fragment_position(datagram.payload);
-    if (!fragment || fragment->number == 1) transition.transmit_last_response(sa, datagram.path);
+    if (fragment && fragment->number != 1) return {};
+    transition.transmit_last_response(sa, datagram.path);
+    if (header.is_in_handshake()) restart_overtaking_request(transition, sa, datagram.path);
     return {};
   }
   if (header.message_id < sa.next_peer_message_id ||
@@ -129,8 +149,12 @@ void process_response(Transition& transition, IkeSa& sa, const PayloadChain& cha
                       const Path& path) {
   const PendingRequest request = *std::exchange(sa.request, std::nullopt);
   transition.effects.response_source = path.remote;
+  // A successor can repeat the check of a recovery, so its answer alone costs no commit.
+  transition.effects.must_store |= !sa.awaits_recovery_answer() || sa.is_liveness_unconfirmed ||
+                                   sa.unverified_path ||
+                                   !std::holds_alternative<LivenessTask>(request.task);
   sa.is_liveness_unconfirmed = false;
-  transition.effects.must_store = true;
+  if (sa.awaits_recovery_answer()) sa.recovery_phase = RecoveryPhase::answered;
   transition.restart_liveness_timer(sa);
 
   auto payloads = parse_payloads(chain);

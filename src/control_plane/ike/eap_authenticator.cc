@@ -59,6 +59,22 @@ Expected<ByteSpan, SignInFailure> parse_response(ByteSpan packet, std::uint8_t i
 
 }  // namespace
 
+Bytes make_eap_failure_packet(ByteSpan response) {
+  return encode_packet(EapCode::failure, response.size() > 1 ? response[1] : 0);
+}
+
+bool is_eap_response(ByteSpan packet) {
+  const auto response = WireReader(packet).read_structure("EAP packet", typed_header_size);
+  return response && response->size() == packet.size() && EapCode{packet[0]} == EapCode::response;
+}
+
+std::optional<std::string> EapAuthenticator::read_identity(ByteSpan packet) const {
+  if (stage_ != Stage::identity) return std::nullopt;
+  const auto data = parse_response(packet, identifier_, EapType::identity);
+  if (!data || data->size() > Identity::max_size) return std::nullopt;
+  return copy_to_string(*data);
+}
+
 Bytes EapAuthenticator::make_identity_request() const {
   return encode_packet(EapCode::request, identifier_,
                        Bytes{static_cast<std::uint8_t>(EapType::identity)});

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "shared/common/error.h"
@@ -22,6 +23,11 @@ inline constexpr std::string_view wrong_password_event = "wrong_password";
 using PasswordLookup =
     std::function<Expected<SecretBytes, SignInFailure>(const std::string& identity)>;
 
+// Returns the EAP Failure that answers response.
+[[nodiscard]] Bytes make_eap_failure_packet(ByteSpan response);
+// Whether packet is one whole EAP Response.
+[[nodiscard]] bool is_eap_response(ByteSpan packet);
+
 // One conversation, which tests one password. An unknown identity fails in the same round and with
 // the same packet as a wrong password.
 class EapAuthenticator {
@@ -31,6 +37,8 @@ class EapAuthenticator {
 
   [[nodiscard]] Bytes make_identity_request() const;
 
+  // Returns the identity in packet, if that is the awaited answer to make_identity_request().
+  [[nodiscard]] std::optional<std::string> read_identity(ByteSpan packet) const;
   // Returns the next EAP packet. The conversation must not have ended.
   [[nodiscard]] Expected<Bytes, SignInFailure> handle_response(ByteSpan packet,
                                                                const PasswordLookup& find_password);

@@ -5,6 +5,7 @@
 #include "control_plane/ike/credentials.h"
 #include "control_plane/ike/encoding/wire.h"
 #include "control_plane/ike/exchanges.h"
+#include "control_plane/ike/initiator_authenticator.h"
 #include "control_plane/ike/intermediate.h"
 #include "control_plane/ike/limits.h"
 #include "control_plane/ike/message.h"
@@ -13,6 +14,7 @@
 #include "control_plane/ike/path_check.h"
 #include "control_plane/ike/policy_enforcement.h"
 #include "control_plane/ike/ppk.h"
+#include "control_plane/ike/recovery.h"
 #include "control_plane/ike/signature_auth.h"
 
 namespace ipsecgw::ike {
@@ -98,10 +100,15 @@ Negotiated<void> start_auth(Transition& transition, IkeSa& sa, Transcript transc
   if (policy.remote_id.type != IdentityType::distinguished_name) {
     request.responder_id_body = encode_identity(policy.remote_id);
   }
-  RETURN_IF_ERROR(add_initiator_ppk(policy, transcript, sa.keys, request));
-  add_local_authentication(policy, sa.keys, transcript, /*request=*/nullptr, request);
+  if (policy.authenticator != nullptr) {
+    request.initiator_id_body = encode_identity(policy.local_id);
+    policy.authenticator->start_authentication(request);
+  } else {
+    RETURN_IF_ERROR(add_initiator_ppk(policy, transcript, sa.keys, request));
+    add_local_authentication(policy, sa.keys, transcript, /*request=*/nullptr, request);
+  }
   if (policy.trust) request.certificate_request = make_certificate_request(*policy.trust);
-  if (policy.sends_initial_contact && transition.state.find_newest_usable_ike_sa() == nullptr) {
+  if (policy.sends_initial_contact && !has_shared_ike_sa(transition.state)) {
     request.notifies.push_back({NotifyType::initial_contact});
   }
   AuthTask task{std::move(transcript),
@@ -168,6 +175,31 @@ Negotiated<void> accept_first_child(Transition& transition, const IkeSa& sa, con
   }
   add_first_child(transition, sa, *terms, offer.inbound_spi, task.transcript.nonces);
   return {};
+}
+
+void complete_handshake(Transition& transition, IkeSa& sa, const AuthTask& task,
+                        const Payloads& response, ByteSpan peer_id_body) {
+  sa.lifecycle = transition.start_lifecycle(transition.policy.ike_lifetime);
+  close_unanswered_sas(transition);
+  review_established_sa(transition, sa);
+  report_establishment(transition, sa, peer_id_body);
+  if (const auto child = accept_first_child(transition, sa, task, response); !child) {
+    transition.report_failure(Side::local, child.error());
+  }
+}
+
+void continue_authentication(Transition& transition, IkeSa& sa, const AuthTask& task,
+                             const Payloads& response) {
+  const Policy& policy = transition.policy;
+  const auto request = policy.authenticator->handle_response(sa.keys, task.transcript, response);
+  if (!request) {
+    transition.report_event(EventKind::authentication_failed, Side::local, request.error().message);
+    sa.lifecycle.phase = SaPhase::closed;
+  } else if (*request) {
+    transition.send_encrypted_request(sa, ExchangeType::ike_auth, **request, task);
+  } else {
+    complete_handshake(transition, sa, task, response, encode_identity(policy.remote_id));
+  }
 }
 
 Negotiated<void> answer_first_child(Transition& transition, IkeSa& sa, const Nonces& nonces,
@@ -358,6 +390,9 @@ void answer_sign_in(Transition& transition, const HalfOpenSa& half_open_sa, Byte
 void finish_task(Transition& transition, IkeSa& sa, const AuthTask& task,
                  const Response& response) {
   const Payloads& payloads = response.payloads;
+  if (transition.policy.authenticator != nullptr) {
+    return continue_authentication(transition, sa, task, payloads);
+  }
   if (payloads.responder_id_body.empty()) {
     const Notify* error = payloads.find_error();
     transition.report_event(
@@ -378,12 +413,7 @@ void finish_task(Transition& transition, IkeSa& sa, const AuthTask& task,
     return;
   }
   sa.peer_certificates = *authentication;
-  sa.lifecycle = transition.start_lifecycle(transition.policy.ike_lifetime);
-  review_established_sa(transition, sa);
-  report_establishment(transition, sa, payloads.responder_id_body);
-  if (const auto child = accept_first_child(transition, sa, task, payloads); !child) {
-    transition.report_failure(Side::local, child.error());
-  }
+  complete_handshake(transition, sa, task, payloads, payloads.responder_id_body);
 }
 
 }  // namespace ipsecgw::ike

@@ -45,6 +45,8 @@ IkeSa& add_successor(Transition& transition, const IkeSa& old_sa, const Accepted
   sa.max_message_size = old_sa.max_message_size;
   sa.peer_certificates = old_sa.peer_certificates;
   sa.reauthentication = old_sa.reauthentication;
+  // The peer's request may be a replay, whose successor only the local end has.
+  if (old_sa.awaits_recovery_answer()) sa.recovery_phase = RecoveryPhase::unconfirmed;
   return sa;
 }
 

@@ -117,6 +117,7 @@ void finish_task(Transition& transition, IkeSa& sa, const DeleteIkeTask& /*task*
 }
 
 void close_ike_sa(Transition& transition, IkeSa& sa, std::string reason) {
+  transition.effects.must_store = true;
   sa.request.reset();
   // During a collision, the peer deletes its redundant successor and the chain continues.
   if (sa.lifecycle.is_established() && !transition.state.has_pending_ike_rekey(sa.chain_id)) {

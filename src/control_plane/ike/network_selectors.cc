@@ -132,6 +132,20 @@ class OtherOffices {
   std::vector<IpPrefix> network_prefixes_;
 };
 
+// Routes decide what the tunnel carries, so that their changes need no IKE exchange. A device is
+// not asked for a family of which neither the tunnel nor the network has an address.
+TunnelSelectors make_bgp_selectors(const proto::TunnelRecord& tunnel,
+                                   std::vector<IpPrefix> prefixes) {
+  std::ranges::transform(tunnel.remote_prefixes(), std::back_inserter(prefixes), to_ip_prefix);
+  for (const InsideAddress& inside : list_inside_addresses(tunnel))
+    prefixes.push_back(inside.subnet);
+  std::vector<IpPrefix> selectors = list_default_prefixes();
+  std::erase_if(selectors, [&](const IpPrefix& selector) {
+    return std::ranges::none_of(prefixes, std::bind_front(&IpPrefix::overlaps, selector));
+  });
+  return {.gateway_prefixes = selectors, .device_prefixes = selectors};
+}
+
 }  // namespace
 
 std::vector<IpPrefix> list_selector_prefixes(const proto::NetworkRecord& network) {
@@ -152,9 +166,16 @@ std::vector<IpPrefix> summarize_office_prefixes(const absl::btree_multiset<IpPre
   return OtherOffices(prefixes, /*own_prefixes=*/{}, /*network_prefixes=*/{}).list_selectors();
 }
 
+const std::vector<IpPrefix>& list_default_prefixes() {
+  static const std::vector<IpPrefix> prefixes{*IpPrefix::parse("0.0.0.0/0"),
+                                              *IpPrefix::parse("::/0")};
+  return prefixes;
+}
+
 TunnelSelectors make_tunnel_selectors(const proto::TunnelRecord& tunnel,
                                       const std::vector<IpPrefix>& network_prefixes,
                                       const absl::btree_multiset<IpPrefix>& transit_prefixes) {
+  if (tunnel.bgp_peer_as() != 0) return make_bgp_selectors(tunnel, network_prefixes);
   TunnelSelectors selectors{.gateway_prefixes = network_prefixes};
   for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
     selectors.device_prefixes.push_back(to_ip_prefix(prefix));
@@ -171,6 +192,22 @@ TunnelSelectors make_tunnel_selectors(const proto::TunnelRecord& tunnel,
     add_selector(selectors.device_prefixes, subnet);
   }
   return selectors;
+}
+
+bool may_host_service_peer(const proto::NetworkRecord& network, const proto::TunnelRecord& tunnel) {
+  if (tunnel.has_remote_session()) return false;
+  return std::ranges::any_of(network.service_peers(), [&](const std::string& peer) {
+    return tunnel.bgp_peer_as() != 0 ||
+           std::ranges::any_of(tunnel.remote_prefixes(), [&](const proto::IpPrefix& prefix) {
+             return to_ip_prefix(prefix).contains(to_ip_address(peer));
+           });
+  });
+}
+
+void add_service_selector(const proto::NetworkRecord& network, const proto::TunnelRecord& tunnel,
+                          TunnelSelectors& selectors) {
+  if (!may_host_service_peer(network, tunnel)) return;
+  add_selector(selectors.gateway_prefixes, {to_ip_address(network.service_address()), 32});
 }
 
 }  // namespace ipsecgw::ike

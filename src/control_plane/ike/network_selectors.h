@@ -29,4 +29,14 @@ struct TunnelSelectors {
     const proto::TunnelRecord& tunnel, const std::vector<IpPrefix>& network_prefixes,
     const absl::btree_multiset<IpPrefix>& transit_prefixes);
 
+// Returns 0.0.0.0/0 and ::/0.
+[[nodiscard]] const std::vector<IpPrefix>& list_default_prefixes();
+
+// Whether one of the network's service_peers may be behind tunnel.
+[[nodiscard]] bool may_host_service_peer(const proto::NetworkRecord& network,
+                                         const proto::TunnelRecord& tunnel);
+// Adds the network's service_address to the selectors of such a tunnel.
+void add_service_selector(const proto::NetworkRecord& network, const proto::TunnelRecord& tunnel,
+                          TunnelSelectors& selectors);
+
 }  // namespace ipsecgw::ike

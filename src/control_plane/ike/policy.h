@@ -57,6 +57,7 @@ struct SpiRange {
   std::uint32_t count = 0xffff'ff00;  // At least min_count.
 };
 
+class InitiatorAuthenticator;
 struct LocalCredential;
 struct TrustPolicy;
 
@@ -73,6 +74,8 @@ struct Policy {
   std::shared_ptr<const TrustPolicy> trust;  // If set, it replaces psk for the peer.
   SecretBytes ppk;     // If not empty, every handshake must use it. See ppk.h.
   std::string ppk_id;  // What an initiator calls ppk.
+  // If set, it replaces psk, trust and ppk in the handshakes that the local end starts.
+  InitiatorAuthenticator* authenticator = nullptr;
 
   // Proposed as traffic selectors, and what the peer's selectors are narrowed to. 1 to 255 each.
   std::vector<IpPrefix> local_prefixes;
@@ -92,6 +95,9 @@ struct Policy {
   // child that the prefixes exclude entirely stays, and is rekeyed with its negotiated selectors.
   // It carries nothing until one of its prefixes returns.
   bool peer_has_one_child = false;
+  // The prefixes only bound what the peer may select. The session then requests a child only if it
+  // has none, or has lost one.
+  bool accepts_partial_coverage = false;
 
   IkePolicy ike;
   EspPolicy esp;

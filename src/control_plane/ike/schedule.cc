@@ -4,6 +4,7 @@
 #include "control_plane/ike/outbound_selection.h"
 #include "control_plane/ike/path_check.h"
 #include "control_plane/ike/reauthentication.h"
+#include "control_plane/ike/recovery.h"
 
 namespace ipsecgw::ike {
 namespace {
@@ -56,6 +57,9 @@ std::optional<Job> find_next_job(const SessionState& state, const IkeSa& sa) {
   // Until a collision is resolved, the peer's successor may turn out to be the redundant one.
   if (!sa.lifecycle.is_established() || state.has_pending_ike_rekey(sa.chain_id)) {
     return std::nullopt;
+  }
+  if (sa.awaits_recovery_answer()) {
+    return Job{immediate_time, sa.unverified_path ? JobKind::check_path : JobKind::check_liveness};
   }
   std::optional<Job> next;
   const auto consider_job = [&](const Job& job) {
@@ -156,6 +160,7 @@ void expire_request(Transition& transition, IkeSa& sa) {
       !sa.is_liveness_unconfirmed) {
     mark_unconfirmed(transition, sa);
   }
+  review_recovery(transition, sa);
   const bool is_repeatable_handshake =
       policy.initiates_handshakes &&
       (sa.find_task<AuthTask>() != nullptr || sa.find_task<IntermediateTask>() != nullptr);

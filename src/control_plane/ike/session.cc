@@ -11,6 +11,7 @@
 #include "control_plane/ike/peer_probe.h"
 #include "control_plane/ike/policy_enforcement.h"
 #include "control_plane/ike/reauthentication.h"
+#include "control_plane/ike/recovery.h"
 #include "control_plane/ike/schedule.h"
 #include "control_plane/ike/state_codec.h"
 
@@ -61,6 +62,16 @@ Session Session::replace_lost_state(Revision store_revision) {
   Session session;
   session.state_.handshake_history.min_store_revision = store_revision;
   return session;
+}
+
+void Session::mark_outdated() { start_recovery(state_); }
+
+Effects Session::verify_children(const StepContext& context) {
+  Transition transition(state_, context);
+  start_recovery(state_);
+  for (ChildSa& child : state_.children) child.lifecycle.rekey_time = immediate_time;
+  transition.effects.must_store = !state_.ike_sas.empty();
+  return finish_step(transition);
 }
 
 Effects Session::start_handshake(const StepContext& context, const Path& ike_path,
@@ -286,16 +297,6 @@ std::vector<IkeSpi> Session::get_local_ike_spis() const {
   return spis;
 }
 
-std::vector<Datagram> Session::list_deletion_responses() const {
-  std::vector<Datagram> responses;
-  for (const IkeSa& sa : state_.ike_sas) {
-    if (sa.lifecycle.phase == SaPhase::lingering && !sa.last_response.empty()) {
-      responses.push_back({sa.path, sa.last_response});
-    }
-  }
-  return responses;
-}
-
 std::vector<IkeSpi> Session::get_proposed_ike_spis() const {
   std::vector<IkeSpi> spis;
   for (const IkeSa& sa : state_.ike_sas) {
@@ -330,8 +331,13 @@ bool Session::is_connecting() const {
 
 bool Session::needs_handshake() const {
   return std::ranges::none_of(state_.ike_sas, [](const IkeSa& sa) {
-    return sa.lifecycle.phase <= SaPhase::established && !sa.reauthentication.is_requested();
+    return sa.lifecycle.phase <= SaPhase::established && !sa.reauthentication.is_requested() &&
+           sa.recovery_phase != RecoveryPhase::unanswered;
   });
+}
+
+bool Session::needs_reconnection() const {
+  return state_.find_newest_usable_ike_sa() != nullptr && !has_shared_ike_sa(state_);
 }
 
 bool Session::is_liveness_unconfirmed() const {

@@ -34,6 +34,12 @@ class Session {
   // store_revision may have accepted.
   [[nodiscard]] static Session replace_lost_state(Revision store_revision);
 
+  // Says that the peer may have seen a later state. See recovery.h. The next step acts on it.
+  void mark_outdated();
+  // As mark_outdated(), if the children still have their counters. Their rekeys then find those
+  // that the peer has replaced.
+  [[nodiscard]] Effects verify_children(const StepContext& context);
+
   // As initiator: sends IKE_SA_INIT on ike_path, continues on nat_t_path if ESP is encapsulated,
   // and creates the children of the policy. A handshake that fails is not repeated.
   [[nodiscard]] Effects start_handshake(const StepContext& context, const Path& ike_path,
@@ -104,8 +110,6 @@ class Session {
   [[nodiscard]] std::vector<IkeSpi> get_local_ike_spis() const;
   // The SPIs of requested IKE SAs, on which the peer may likewise send.
   [[nodiscard]] std::vector<IkeSpi> get_proposed_ike_spis() const;
-  // The responses to the peer's recent deletions of IKE SAs, which it may not have received.
-  [[nodiscard]] std::vector<Datagram> list_deletion_responses() const;
   // Of each IKE SA that a certificate authenticated and that is not being deleted.
   [[nodiscard]] std::vector<const proto::CertificatePath*> list_peer_certificates() const;
   // The path of the IKE SA of child_id, which its ESP uses too. By default, or if that IKE SA is
@@ -120,8 +124,10 @@ class Session {
   // Whether a handshake of the local end is in progress.
   [[nodiscard]] bool is_connecting() const;
   // Whether no handshake of the local end is in progress, and every established IKE SA awaits its
-  // reauthentication.
+  // reauthentication or is unanswered since a recovery.
   [[nodiscard]] bool needs_handshake() const;
+  // Whether there are usable IKE SAs, and each is unanswered since a recovery.
+  [[nodiscard]] bool needs_reconnection() const;
   // Whether some IKE SA is established, and the peer is not known to answer on any of them.
   [[nodiscard]] bool is_liveness_unconfirmed() const;
   // Whether there is no SA and no handshake in progress.

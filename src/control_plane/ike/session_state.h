@@ -211,6 +211,14 @@ struct Reauthentication {
   [[nodiscard]] bool is_requested() const { return phase == ReauthenticationPhase::requested; }
 };
 
+// See recovery.h. The numeric values are stored.
+enum class RecoveryPhase : std::uint8_t {
+  none = 0,
+  unconfirmed = 1,
+  unanswered = 2,
+  answered = 3,  // Only the peer's message IDs are still in doubt.
+};
+
 struct IkeSa {
   ChainId chain_id = 0;
   Lifecycle lifecycle;
@@ -225,6 +233,7 @@ struct IkeSa {
   std::optional<WallTime> liveness_check_time;
   // The peer has answered no request yet, or leaves the pending one unanswered.
   bool is_liveness_unconfirmed = false;
+  RecoveryPhase recovery_phase = RecoveryPhase::none;
   Reauthentication reauthentication;
 
   // The window is one request in each direction.
@@ -250,6 +259,10 @@ struct IkeSa {
   // The end of the reauthentication's phase, or nullopt if the SA is not usable.
   [[nodiscard]] std::optional<WallTime> get_reauthentication_deadline() const {
     return lifecycle.is_usable() ? reauthentication.time : std::nullopt;
+  }
+  [[nodiscard]] bool awaits_recovery_answer() const {
+    return recovery_phase == RecoveryPhase::unconfirmed ||
+           recovery_phase == RecoveryPhase::unanswered;
   }
   // The inbound SPI of the child that the pending request creates, or zero.
   [[nodiscard]] Spi get_pending_inbound_spi() const;

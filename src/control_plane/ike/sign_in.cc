@@ -40,7 +40,9 @@ Expected<bool, SignInFailure> SignIn::handle_request(ByteSpan message,
   const Expected<PayloadChain> chain = decrypt_message(half_open_sa_.get_keys(), message);
   if (!chain) return false;
   if (header->message_id == message_id_) return true;
-  if (header->message_id != message_id_ + 1 || stage_ != Stage::eap) return false;
+  if (header->message_id != message_id_ + 1 || stage_ != Stage::eap || !relayed_packet_.empty()) {
+    return false;
+  }
   ++message_id_;
   Negotiated<Payloads> request = parse_payloads(*chain);
   if (!request) {
@@ -58,15 +60,30 @@ void SignIn::refuse_request(NotifyType cause) {
   if (cause != NotifyType::authentication_failed) {
     response.notifies.push_back({NotifyType::authentication_failed});
   }
+  if (!relayed_packet_.empty()) {
+    response = {.eap_body = make_eap_failure_packet(std::exchange(relayed_packet_, {}))};
+  }
   stage_ = Stage::refused;
   set_response(response);
+}
+
+void SignIn::answer_relayed_packet(Bytes eap_packet, SecretBytes master_session_key) {
+  relayed_packet_.clear();
+  master_session_key_ = std::move(master_session_key);
+  set_response({.eap_body = std::move(eap_packet)});
 }
 
 Expected<void, SignInFailure> SignIn::continue_eap(const Payloads& request,
                                                    const PasswordLookup& find_password,
                                                    const CookieRule& cookie_rule) {
-  if (!eap_.has_succeeded()) {
+  if (master_session_key_.empty()) {
+    if (!is_relayed_ && relay_selector_) {
+      const std::optional<std::string> identity = eap_.read_identity(request.eap_body);
+      is_relayed_ = identity && relay_selector_(*identity);
+    }
+    if (is_relayed_) return hold_relayed_packet(request.eap_body);
     const auto packet = eap_.handle_response(request.eap_body, find_password);
+    if (eap_.has_succeeded()) master_session_key_ = eap_.get_master_session_key();
     set_response({.eap_body = packet ? *packet : eap_.make_failure_packet()});
     if (packet) return {};
     stage_ = Stage::refused;
@@ -85,6 +102,16 @@ Expected<void, SignInFailure> SignIn::continue_eap(const Payloads& request,
   return {};
 }
 
+Expected<void, SignInFailure> SignIn::hold_relayed_packet(const Bytes& packet) {
+  if (!is_eap_response(packet)) {
+    refuse_request(NotifyType::authentication_failed);
+    return make_unexpected(SignInFailure{"eap_failed", "the client sent no whole EAP Response"});
+  }
+  relayed_packet_ = packet;
+  response_.clear();
+  return {};
+}
+
 bool SignIn::verify_eap_auth(ByteSpan auth_body, const CookieRule& cookie_rule) const {
   Transcript transcript = half_open_sa_.get_transcript();
   const auto is_signed = [&](const Bytes& request) {
@@ -100,7 +127,7 @@ bool SignIn::verify_eap_auth(ByteSpan auth_body, const CookieRule& cookie_rule) 
 SecretBytes SignIn::compute_eap_auth(const Transcript& transcript, Role signer,
                                      ByteSpan id_body) const {
   return compute_psk_auth(half_open_sa_.get_keys(), transcript, signer, id_body,
-                          eap_.get_master_session_key());
+                          master_session_key_);
 }
 
 void SignIn::set_response(const Payloads& payloads) {

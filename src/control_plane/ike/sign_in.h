@@ -26,12 +26,22 @@ class SignIn {
   void start_eap(Payloads local_authentication);
   void accept_certificate(const Payloads& local_authentication, proto::CertificatePath path);
 
+  // selector gets the EAP identity. If it returns true, the caller answers every EAP response, from
+  // that one on: get_relayed_packet() has it until answer_relayed_packet() or refuse_request().
+  void set_relay_selector(std::function<bool(const std::string& identity)> selector) {
+    relay_selector_ = std::move(selector);
+  }
+  [[nodiscard]] const Bytes& get_relayed_packet() const { return relayed_packet_; }
+  // master_session_key is empty unless eap_packet is EAP Success.
+  void answer_relayed_packet(Bytes eap_packet, SecretBytes master_session_key);
+
   // Returns false if message is neither the latest request again nor the next one. After an error,
   // the response is the refusal.
   [[nodiscard]] Expected<bool, SignInFailure> handle_request(ByteSpan message,
                                                              const PasswordLookup& find_password,
                                                              const CookieRule& cookie_rule);
-  // Answers the latest request with AUTHENTICATION_FAILED, after cause if that differs.
+  // Answers the latest request with AUTHENTICATION_FAILED, after cause if that differs. A relayed
+  // packet gets EAP Failure instead.
   void refuse_request(NotifyType cause);
 
   // The datagrams that answer the latest request. Empty while it has no answer.
@@ -39,6 +49,7 @@ class SignIn {
   [[nodiscard]] bool is_running_eap() const { return stage_ == Stage::eap; }
   [[nodiscard]] MessageId get_message_id() const { return message_id_; }
   [[nodiscard]] bool is_authenticated() const { return stage_ == Stage::authenticated; }
+  [[nodiscard]] bool is_refused() const { return stage_ == Stage::refused; }
   [[nodiscard]] const proto::ike::CompletedSignIn& get_result() const { return result_; }
 
  private:
@@ -47,6 +58,7 @@ class SignIn {
   [[nodiscard]] Expected<void, SignInFailure> continue_eap(const Payloads& request,
                                                            const PasswordLookup& find_password,
                                                            const CookieRule& cookie_rule);
+  [[nodiscard]] Expected<void, SignInFailure> hold_relayed_packet(const Bytes& packet);
   [[nodiscard]] bool verify_eap_auth(ByteSpan auth_body, const CookieRule& cookie_rule) const;
   [[nodiscard]] SecretBytes compute_eap_auth(const Transcript& transcript, Role signer,
                                              ByteSpan id_body) const;
@@ -62,6 +74,10 @@ class SignIn {
   MessageId message_id_;  // Of the latest request.
   std::vector<Bytes> response_;
   EapAuthenticator eap_;
+  std::function<bool(const std::string&)> relay_selector_;
+  bool is_relayed_ = false;
+  Bytes relayed_packet_;
+  SecretBytes master_session_key_;  // Empty until EAP has succeeded.
   Bytes responder_id_body_;
   proto::ike::CompletedSignIn result_;
 };

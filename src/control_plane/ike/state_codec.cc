@@ -383,6 +383,7 @@ void encode_value(const IkeSa& sa, stored::IkeSa* message) {
     message->set_liveness_check_time(encode_time(*sa.liveness_check_time));
   }
   message->set_is_liveness_unconfirmed(sa.is_liveness_unconfirmed);
+  message->set_recovery_phase(static_cast<std::uint32_t>(sa.recovery_phase));
   message->set_reauthentication_phase(static_cast<std::uint32_t>(sa.reauthentication.phase));
   if (sa.reauthentication.time) {
     message->set_reauthentication_time(encode_time(*sa.reauthentication.time));
@@ -442,6 +443,7 @@ IkeSa decode_value(const stored::IkeSa& message) {
     sa.liveness_check_time = decode_time(message.liveness_check_time());
   }
   sa.is_liveness_unconfirmed = message.is_liveness_unconfirmed();
+  sa.recovery_phase = static_cast<RecoveryPhase>(message.recovery_phase());
   sa.reauthentication.phase = static_cast<ReauthenticationPhase>(message.reauthentication_phase());
   if (message.has_reauthentication_time()) {
     sa.reauthentication.time = decode_time(message.reauthentication_time());

@@ -103,7 +103,9 @@ void Transition::transmit_request_on_path(const IkeSa& sa, const Path& path) {
        is_alternative ? request.alternative_datagrams : request.later_fragments) {
     effects.datagrams.push_back({path, datagram, request.transmission_count});
   }
-  if (sa.find_task<LivenessTask>() == nullptr) effects.must_install = true;
+  // The silence after a recovery means something only once the tunnel is steered again.
+  if (sa.find_task<LivenessTask>() == nullptr || sa.awaits_recovery_answer())
+    effects.must_install = true;
 }
 
 void Transition::send_response(IkeSa& sa, ExchangeType exchange_type, MessageId message_id,

@@ -31,12 +31,8 @@ float find_common_loss(const proto::FrontendStatus& status, std::size_t node_cou
 
 }  // namespace
 
-LossJudge::LossJudge(const ClusterState& state, const MemberReports& reports,
-                     const OwnerReferences& references)
-    : state_(state),
-      reports_(reports),
-      references_(references),
-      timings_(reports.liveness.get_timings()) {
+LossJudge::LossJudge(const ClusterState& state, const MemberReports& reports)
+    : state_(state), reports_(reports), timings_(reports.liveness.get_timings()) {
   // The front ends have time to reconnect and report.
   for (const auto& [name, entry] : state.node_settings.get_entries()) {
     if (entry.record.is_lossy()) drains_[name].report_time = timings_.reconnection_timeout;
@@ -105,7 +101,7 @@ LossJudge::LossyNodes LossJudge::collect_lossy_nodes(std::size_t node_count) con
       LossyNode& node = nodes[descriptor.name()];
       node.reporter_count += static_cast<int>(is_much_higher(link.loss_ratio(), common_loss));
       node.failure_domain = descriptor.failure_domain();
-      node.is_referenced = references_.is_referenced(owner);
+      node.is_referenced = state_.is_owner_referenced(owner);
       node.owner = owner;
     }
   }

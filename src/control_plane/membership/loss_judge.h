@@ -13,15 +13,14 @@
 #include <string>
 
 #include "control_plane/membership/member_reports.h"
-#include "control_plane/membership/owner_references.h"
+#include "control_plane/store/cluster_state.h"
 
 namespace ipsecgw {
 
 class LossJudge {
  public:
   // Continues the drains that state records. The references must outlive this object.
-  LossJudge(const ClusterState& state, const MemberReports& reports,
-            const OwnerReferences& references);
+  LossJudge(const ClusterState& state, const MemberReports& reports);
 
   // Call it at least once per heartbeat_interval.
   void update_verdicts();
@@ -57,7 +56,6 @@ class LossJudge {
 
   const ClusterState& state_;
   const MemberReports& reports_;
-  const OwnerReferences& references_;
   const LivenessTimings& timings_;
   std::map<IncarnationId, Duration> frontend_start_times_;
   std::set<IncarnationId> lossy_frontends_;

@@ -50,7 +50,7 @@ class Membership::Implementation {
                [this] { schedule_reconciliation(); }),
         frontends_(context, std::move(lease), reports_, failure_detector_.get_hold_down(),
                    [this] { schedule_reconciliation(); }),
-        loss_judge_(context.state, reports_, nodes_.get_references()),
+        loss_judge_(context.state, reports_),
         periodic_timer_(loop_) {
     const ClusterState& state = context.state;
     const auto on_change = [this](const auto&...) { schedule_reconciliation(); };

@@ -41,7 +41,6 @@ NodeRegistry::NodeRegistry(ControllerContext& context, Lease lease, const Member
       reports_(reports),
       directives_(directives),
       hold_down_(hold_down),
-      references_(state_),
       rebalance_time_(rebalance_interval),
       commits_(context.store, std::move(lease), std::move(on_commit)) {}
 
@@ -251,7 +250,7 @@ void NodeRegistry::commit_record(const OwnerId& owner, proto::NodeRecord record)
 
 void NodeRegistry::delete_unreferenced_owners() {
   for (const auto& [owner, entry] : state_.nodes.get_entries()) {
-    if (entry.record.state() <= proto::OWNER_STATE_FAILED || references_.is_referenced(owner) ||
+    if (entry.record.state() <= proto::OWNER_STATE_FAILED || state_.is_owner_referenced(owner) ||
         commits_.contains(owner)) {
       continue;
     }

@@ -10,7 +10,6 @@
 #include "control_plane/membership/failure_detector.h"
 #include "control_plane/membership/ledger_sealer.h"
 #include "control_plane/membership/node_directives.h"
-#include "control_plane/membership/owner_references.h"
 #include "control_plane/membership/pending_commits.h"
 #include "control_plane/membership/witness_planner.h"
 #include "control_plane/membership/witness_reports.h"
@@ -28,8 +27,6 @@ class NodeRegistry {
   void reconcile_nodes(const Evictions& evictions);
 
   void handle_seal_response(const IncarnationId& witness, const proto::SealResponse& response);
-
-  [[nodiscard]] const OwnerReferences& get_references() const { return references_; }
 
  private:
   void evict_owners(const Evictions& evictions, const OwnersByName& live_owners);
@@ -51,7 +48,6 @@ class NodeRegistry {
   const MemberReports& reports_;
   NodeDirectives& directives_;
   const HoldDown& hold_down_;
-  OwnerReferences references_;
   std::map<OwnerId, LedgerSealer> sealers_;
   std::map<OwnerId, proto::NodeRecord> unconfirmed_records_;
   std::optional<WitnessReports> witness_reports_;  // Valid during reconcile_nodes().

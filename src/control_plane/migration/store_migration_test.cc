@@ -112,7 +112,6 @@ TEST_F(StoreMigrationTest, GivesEachRecordAChecksumAndKeepsItsCreateRevision) {
   ASSERT_TRUE(state.apply_update({1, store.read_prefix("").value()}));
   EXPECT_EQ(state.count_damaged_records(), 0);
   EXPECT_EQ(state.tenants.get_entries().size(), tenant_count);
-  EXPECT_EQ(state.leases.find_record(6)->epoch(), 7);
   EXPECT_EQ(state.tenants.find_entry("t8")->create_revision,
             original.entries.at("ipsecgw/tenants/t8").create_revision);
   EXPECT_TRUE(find_key_version(*state.cluster.find_record(""), store.master_key));

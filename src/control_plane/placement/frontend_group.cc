@@ -81,8 +81,8 @@ bool FrontendGroup::has_capacity(const Rate& previous_rate, const Rate& rate, co
   // Each direction of a flow arrives on one core.
   for (auto capacity = steering_.get_capacities().begin();
        const auto& [incarnation, member] : members_) {
-    const double utilization =
-        capacity++->get_utilization(rate.bits_per_second, rate.packets_per_second);
+    const double utilization = capacity++->get_thread_utilization(
+        {static_cast<double>(rate.bits_per_second), static_cast<double>(rate.packets_per_second)});
     if (utilization * member.cost_model().cpu_share() > 2 * flow_count) return false;
   }
   return steering_.has_capacity(previous_rate, rate, headroom, flow_count);
@@ -135,9 +135,12 @@ bool FrontendGroup::Budget::has_capacity(const Rate& previous_rate, const Rate& 
   return max_utilization + get_utilization(headroom) / static_cast<double>(share_count_) <= 1;
 }
 
+double FrontendGroup::Budget::get_max_committed_load() const {
+  return std::min(utilizations_.get_max_load(), get_utilization(total_commitment_));
+}
+
 double FrontendGroup::Budget::count_free_frontends() const {
-  return (1 - std::min(utilizations_.get_max_load(), get_utilization(total_commitment_))) *
-         static_cast<double>(share_count_);
+  return (1 - get_max_committed_load()) * static_cast<double>(share_count_);
 }
 
 void FrontendGroup::Budget::set_capacities(std::vector<CapacityModel> capacities,

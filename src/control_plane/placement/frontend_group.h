@@ -37,6 +37,9 @@ class FrontendGroup {
   void set_withdrawn(const IncarnationId& incarnation, bool is_withdrawn);
   [[nodiscard]] std::size_t get_frontend_count() const { return members_.size(); }
   [[nodiscard]] std::size_t get_withdrawn_count() const { return withdrawn_members_.size(); }
+  [[nodiscard]] bool is_withdrawn(const IncarnationId& incarnation) const {
+    return withdrawn_members_.contains(incarnation);
+  }
   [[nodiscard]] const auto& get_frontends() const { return members_; }
 
   // rate is the total of flow_count equal flows. A tunnel is one flow.
@@ -59,9 +62,17 @@ class FrontendGroup {
   [[nodiscard]] bool holds_commitments_if_all_active() const;
   // Returns the highest get_utilization() of a headroom for which has_capacity() holds.
   [[nodiscard]] double count_free_frontends() const { return steering_.count_free_frontends(); }
+  // Returns the load that the commitments may put on the busiest front end after any one failure.
+  [[nodiscard]] double get_max_committed_load() const {
+    return std::max(steering_.get_max_committed_load(), transit_.get_max_committed_load());
+  }
   // Of the front end for which it is highest.
   [[nodiscard]] double get_utilization(const Rate& rate) const {
     return steering_.get_utilization(rate);
+  }
+  // In multiples of that front end's capacity.
+  [[nodiscard]] double get_committed_utilization() const {
+    return std::max(steering_.get_committed_utilization(), transit_.get_committed_utilization());
   }
   [[nodiscard]] double get_transit_utilization(const Rate& rate) const {
     return transit_.get_utilization(rate);
@@ -78,6 +89,10 @@ class FrontendGroup {
     [[nodiscard]] bool has_capacity(const Rate& previous_rate, const Rate& rate,
                                     const Rate& headroom, std::uint32_t flow_count) const;
     [[nodiscard]] double get_utilization(const Rate& rate) const;
+    [[nodiscard]] double get_committed_utilization() const {
+      return get_utilization(total_commitment_);
+    }
+    [[nodiscard]] double get_max_committed_load() const;
     [[nodiscard]] double count_free_frontends() const;
 
    private:

@@ -8,15 +8,31 @@
 
 namespace ipsecgw {
 
+NodePool NodePool::clone() const {
+  NodePool pool = *this;
+  for (PoolNode& node : pool.nodes_) {
+    if (node.workers.empty() || node.workers.front().find_link() == nullptr) continue;
+    const auto link = std::make_shared<WorkerReservation>(*node.workers.front().find_link());
+    for (WorkerReservation& worker : node.workers) worker.set_link(link);
+  }
+  return pool;
+}
+
 void NodePool::add_node(const OwnerId& owner, const proto::NodeDescriptor& descriptor) {
-  WorkerReservation worker(CapacityModel::from_node(descriptor), options_.overcommit_ratio);
+  const CapacityModel capacity = CapacityModel::from_node(descriptor);
+  WorkerReservation worker(capacity, options_.overcommit_ratio);
+  if (descriptor.workers_size() > 1 && capacity.has_link_limit()) {
+    worker.set_link(
+        std::make_shared<WorkerReservation>(capacity.get_link(), options_.overcommit_ratio));
+  }
   worker.set_admissible_share(admissible_share_);
-  PoolNode node{.owner = owner,
-                .name = descriptor.name(),
-                .domain = intern_domain(descriptor.failure_domain()),
-                .is_in_zone = !descriptor.rack().empty(),
-                .workers = std::vector(descriptor.workers_size(), worker),
-                .total = worker};
+  PoolNode node{
+      .owner = owner,
+      .name = descriptor.name(),
+      .domain = intern_domain(descriptor.failure_domain()),
+      .is_in_zone = !descriptor.rack().empty(),
+      .workers = std::vector(descriptor.workers_size(), worker),
+      .total = {capacity.divide_link(descriptor.workers_size()), options_.overcommit_ratio}};
   // Owner IDs are random, so in their order a run of neighbors is a random sample of the pool.
   nodes_.insert(std::ranges::lower_bound(nodes_, owner, {}, &PoolNode::owner), std::move(node));
   refresh_nodes();
@@ -28,6 +44,8 @@ void NodePool::update_capacity(const OwnerId& owner, const proto::NodeDescriptor
     update_worker({owner, static_cast<WorkerIndex>(index)},
                   [&](auto& worker) { worker.set_capacity(capacity); });
   }
+  if (const auto entry = node_indexes_.find(owner); entry != node_indexes_.end())
+    nodes_[entry->second].total.set_capacity(capacity.divide_link(descriptor.workers_size()));
   update_admissible_share();
 }
 
@@ -82,6 +100,18 @@ std::vector<std::string> NodePool::list_withheld_names() const {
 }
 
 void NodePool::add_reservation(const TunnelReservation& tunnel) {
+  add_worker_reservation(tunnel);
+  frontend_groups_.get_group(tunnel.frontend_group)
+      .add_commitment(tunnel.rate, tunnel.allows_transit);
+}
+
+void NodePool::remove_reservation(const TunnelReservation& tunnel) {
+  remove_worker_reservation(tunnel);
+  frontend_groups_.get_group(tunnel.frontend_group)
+      .remove_commitment(tunnel.rate, tunnel.allows_transit);
+}
+
+void NodePool::add_worker_reservation(const TunnelReservation& tunnel) {
   const Rate& rate = tunnel.rate;
   update_worker(tunnel.worker, [&](auto& worker) { worker.add_assigned(rate); });
   update_worker(tunnel.fallback, [&](auto& worker) {
@@ -93,12 +123,11 @@ void NodePool::add_reservation(const TunnelReservation& tunnel) {
   }
   add_load(tunnel.worker, tunnel.load);
   replace_share(tunnel.worker, {}, tunnel.share);
-  frontend_groups_.get_group(tunnel.frontend_group).add_commitment(rate, tunnel.allows_transit);
   ++domains_.at(tunnel.domain).tunnel_count;
   ++tunnel_counts_[tunnel.tenant][tunnel.domain];
 }
 
-void NodePool::remove_reservation(const TunnelReservation& tunnel) {
+void NodePool::remove_worker_reservation(const TunnelReservation& tunnel) {
   const Rate& rate = tunnel.rate;
   update_worker(tunnel.worker, [&](auto& worker) { worker.remove_assigned(rate); });
   update_worker(tunnel.fallback, [&](auto& worker) {
@@ -110,7 +139,6 @@ void NodePool::remove_reservation(const TunnelReservation& tunnel) {
   }
   add_load(tunnel.worker, -tunnel.load);
   replace_share(tunnel.worker, tunnel.share, {});
-  frontend_groups_.get_group(tunnel.frontend_group).remove_commitment(rate, tunnel.allows_transit);
   --domains_.at(tunnel.domain).tunnel_count;
   CountsByDomain& counts = tunnel_counts_.at(tunnel.tenant);
   if (--counts.at(tunnel.domain) == 0) counts.erase(tunnel.domain);
@@ -123,6 +151,18 @@ void NodePool::add_load(const WorkerId& worker, Load load) {
   PoolNode& node = nodes_[iterator->second];
   node.workers.at(worker.index).add_load(load);
   node.total.add_load(load);
+}
+
+void NodePool::measure_link_load(const proto::NodeLoad& summary) {
+  double utilization = 0;
+  double link_utilization = 0;
+  for (const proto::WorkerLoad& worker : summary.workers()) {
+    utilization += worker.utilization();
+    link_utilization += worker.link_utilization();
+  }
+  const auto entry = node_indexes_.find(to_owner_id(summary.owner()));
+  if (entry == node_indexes_.end() || !(utilization > 0 && link_utilization > 0)) return;
+  nodes_[entry->second].workers.front().set_link_load_ratio(link_utilization / utilization);
 }
 
 void NodePool::replace_share(const WorkerId& worker, const Rate& previous_share,
@@ -183,7 +223,7 @@ std::vector<OwnerId> NodePool::list_owners() const {
 
 bool NodePool::fits_empty_worker(const Rate& rate) const {
   return std::any_of(nodes_.begin(), nodes_.end(), [&](const PoolNode& node) {
-    return rate.fits_within(node.total.get_capacity(), 1);
+    return !node.workers.empty() && rate.fits_within(node.workers.front().get_capacity(), 1);
   });
 }
 

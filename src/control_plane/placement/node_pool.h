@@ -12,6 +12,7 @@
 #include "control_plane/placement/pool_options.h"
 #include "control_plane/placement/reservation.h"
 #include "control_plane/placement/shared_commitment.h"
+#include "proto/load.pb.h"
 #include "proto/membership.pb.h"
 #include "shared/common/identifiers.h"
 
@@ -36,7 +37,9 @@ struct TunnelReservation {
   std::set<WorkerId> sources;     // Workers that an unfinished move has not yet left.
   std::string original_domain;    // As in AssignmentRecord.
   Rate share;                     // What it uses of its tenant's shared commitment.
+  // Without has_own_load, the table holds the load only in its worker's total, and this is zero.
   Load load = 0;
+  bool has_own_load = false;
   bool has_moved_since_summary = false;  // The next one then covers only part of its traffic.
 };
 
@@ -48,13 +51,16 @@ struct PoolNode {
   bool is_draining = false;
   std::string frontend_group;  // The one whose tunnels it prefers, or empty.
   std::vector<WorkerReservation> workers;
-  WorkerReservation total;  // Of all its workers, on the capacity of one. Never used to admit.
-  Rate deficit;             // The sum of its workers' deficits.
+  // Of all its workers, on the capacity of one with an equal part of the link. Never used to admit.
+  WorkerReservation total;
+  Rate deficit;  // The sum of its workers' deficits and its link's.
 };
 
 class NodePool {
  public:
   explicit NodePool(const PoolOptions& options) : options_(options) {}
+  // Unlike a plain copy, the result shares no link with this pool.
+  [[nodiscard]] NodePool clone() const;
 
   void add_node(const OwnerId& owner, const proto::NodeDescriptor& descriptor);
   void update_capacity(const OwnerId& owner, const proto::NodeDescriptor& descriptor);
@@ -93,8 +99,13 @@ class NodePool {
   // Neither checks capacity.
   void add_reservation(const TunnelReservation& tunnel);
   void remove_reservation(const TunnelReservation& tunnel);
+  // The same without the tunnel's front-end group.
+  void add_worker_reservation(const TunnelReservation& tunnel);
+  void remove_worker_reservation(const TunnelReservation& tunnel);
 
   void add_load(const WorkerId& worker, Load load);
+  // Takes the utilization of the node's link from a summary.
+  void measure_link_load(const proto::NodeLoad& summary);
   void replace_share(const WorkerId& worker, const Rate& previous_share, const Rate& share);
   // worker must be in the pool.
   void set_unlisted_shares(const WorkerId& worker, const Rate& shares);

@@ -113,7 +113,7 @@ Expected<WorkerId> PlacementPolicy::select_worker(const TunnelReservation& tunne
   const NodePool::CountsByDomain* tunnel_counts = pool_.find_tunnel_counts(tunnel.tenant);
   const auto get_utilization = [&](const WorkerReservation& worker) {
     return std::max(worker.get_assigned().get_utilization(worker.get_capacity()),
-                    uses_load ? worker.get_load_utilization() : 0);
+                    uses_load ? worker.get_own_load_utilization() : 0);
   };
   const auto is_full = [&](const WorkerReservation& worker) {
     return worker.get_load_utilization(tunnel.load) > fill_limit ||
@@ -150,7 +150,8 @@ Expected<WorkerId> PlacementPolicy::select_worker(const TunnelReservation& tunne
       {"the capacity that any one worker has free beside its failure reserve", tunnel.rate,
        static_cast<std::uint32_t>(is_packed ? source->owner.low : engine_()),
        is_packed ? drain_target_count : sampled_node_count, is_candidate, get_cost, get_utilization,
-       has_capacity});
+       // Nobody reads why an optional move fails, and an overloaded pool tries thousands.
+       has_capacity, /*explains_refusal=*/check != CapacityCheck::enforce_with_load});
 }
 
 Expected<WorkerId> PlacementPolicy::search_fallback(const TunnelReservation& tunnel,

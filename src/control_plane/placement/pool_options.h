@@ -27,6 +27,11 @@ struct PoolOptions {
   std::uint32_t min_node_count = 4;  // An owner and three witnesses.
   Duration scale_in_delay = 10min;
   Duration start_timeout = 10min;
+  Duration forecast_horizon = 5min;  // Zero disables the forecast.
+  // It also runs this many front ends, "frontend-<first_frontend_number>" and the next ones.
+  std::uint32_t max_frontend_count = 0;
+  std::uint32_t min_frontend_count = 2;
+  std::uint32_t first_frontend_number = 1001;  // Above that of any node's machine.
   // Above 1, a running worker accepts this multiple of its capacity in commitments, and stopped
   // machines back the excess. That saves nodes while most commitments are idle. It is off because
   // committed traffic is lost if demand rises faster than machines start. Turn it on only if

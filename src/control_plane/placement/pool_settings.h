@@ -28,6 +28,35 @@ inline constexpr Setting<std::uint32_t> min_nodes{
     .default_value = PoolOptions().min_node_count,
     .range = {{1, 1000}}};
 
+inline constexpr Setting<std::uint32_t> max_frontends{
+    .path = "pool.max_frontends",
+    .type = setting_types::count,
+    .description = "The autoscaler also runs up to this many front ends on machines of their own",
+    .default_value = PoolOptions().max_frontend_count,
+    .range = {{0, 32}}};
+
+inline constexpr Setting<std::uint32_t> min_frontends{
+    .path = "pool.min_frontends",
+    .type = setting_types::count,
+    .description = "Number to which those may shrink, at most max_frontends",
+    .default_value = PoolOptions().min_frontend_count,
+    .range = {{1, 32}}};
+
+// A local cluster sets it, so no command has an option for it.
+inline constexpr Setting<std::uint32_t> first_frontend_number{
+    .path = "pool.first_frontend_number",
+    .type = setting_types::count,
+    .description = "The number in the name of the autoscaler's first front end",
+    .default_value = PoolOptions().first_frontend_number,
+    .range = {{1, 1'000'000}}};
+
+inline constexpr Setting<Duration> forecast_horizon{
+    .path = "pool.forecast_horizon",
+    .type = setting_types::duration,
+    .description = "How far the autoscaler looks ahead. Keep it above a machine's start time",
+    .default_value = PoolOptions().forecast_horizon,
+    .range = {{0s, 1h}}};
+
 // It follows from a cluster's layout, so no command has an option for it.
 inline constexpr Setting<std::uint32_t> failure_domain_size{
     .path = "pool.failure_domain_size",

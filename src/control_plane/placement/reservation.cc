@@ -68,13 +68,15 @@ Rate& Rate::operator-=(const Rate& other) {
 bool Rate::fits_within(const Rate& limit) const { return *this - limit == Rate{}; }
 
 double Rate::get_utilization(const CapacityModel& capacity) const {
-  double utilization = capacity.get_utilization(bits_per_second, packets_per_second);
+  const TrafficRate rate{static_cast<double>(bits_per_second),
+                         static_cast<double>(packets_per_second)};
+  double utilization = capacity.get_thread_utilization(rate);
   for (std::size_t tier = get_tier(); tier > 0; --tier) {
     utilization +=
         capacity.get_surcharge(tier, {static_cast<double>(surcharged_bits[tier - 1]),
                                       static_cast<double>(surcharged_packets[tier - 1])});
   }
-  return utilization;
+  return std::max(utilization, capacity.get_link_utilization(rate));
 }
 
 bool Rate::fits_within(const CapacityModel& capacity, double max_utilization) const {
@@ -92,11 +94,79 @@ void WorkerReservation::set_capacity(CapacityModel capacity) {
       std::max(bits_per_load_packet / capacity_.get_utilization(bits_per_load_packet, 1), 1.0);
 }
 
+void WorkerReservation::set_admissible_share(double share) {
+  max_utilization_ = share * overcommit_ratio_;
+  if (link_) link_->set_admissible_share(share);
+}
+
+void WorkerReservation::add_assigned(const Rate& rate) {
+  assigned_ += rate;
+  if (link_) link_->add_assigned(rate);
+}
+
+void WorkerReservation::remove_assigned(const Rate& rate) {
+  assigned_ -= rate;
+  if (link_) link_->remove_assigned(rate);
+}
+
+void WorkerReservation::add_departing(const Rate& rate) {
+  departing_ += rate;
+  if (link_) link_->add_departing(rate);
+}
+
+void WorkerReservation::remove_departing(const Rate& rate) {
+  departing_ -= rate;
+  ++departure_count_;
+  if (link_) link_->remove_departing(rate);
+}
+
+void WorkerReservation::add_node_standby(const OwnerId& owner, const Rate& rate) {
+  node_standby_[owner] += rate;
+  if (link_) link_->add_node_standby(owner, rate);
+}
+
+void WorkerReservation::remove_node_standby(const OwnerId& owner, const Rate& rate) {
+  if ((node_standby_[owner] -= rate) == Rate{}) node_standby_.erase(owner);
+  if (link_) link_->remove_node_standby(owner, rate);
+}
+
+void WorkerReservation::replace_share(const Rate& previous_share, const Rate& share) {
+  (shares_ -= previous_share) += share;
+  if (link_) link_->replace_share(previous_share, share);
+}
+
+void WorkerReservation::add_load(Load load) {
+  load_ += load;
+  if (link_) link_->add_load(load);
+}
+
+void WorkerReservation::set_link_load_ratio(double ratio) {
+  if (link_) link_->load_capacity_ = load_capacity_ / ratio;
+}
+
+double WorkerReservation::get_committed_utilization(const Rate& added) const {
+  const double utilization =
+      (assigned_ + shares_ + added).get_utilization(capacity_) / overcommit_ratio_;
+  return link_ ? std::max(utilization, link_->get_committed_utilization(added)) : utilization;
+}
+
+double WorkerReservation::get_load_utilization(Load added) const {
+  const double utilization = (load_ + added) / load_capacity_;
+  return link_ ? std::max(utilization, link_->get_load_utilization(added)) : utilization;
+}
+
+Load WorkerReservation::get_excess_load(double utilization) const {
+  const Load excess = load_ - utilization * load_capacity_;
+  return link_ ? std::max(excess, link_->get_excess_load(utilization)) : excess;
+}
+
 void WorkerReservation::add_standby(FailureDomainIndex domain, const Rate& rate) {
   failure_reserve_ = get_maximum(failure_reserve_, standby_[domain] += rate);
+  if (link_) link_->add_standby(domain, rate);
 }
 
 void WorkerReservation::remove_standby(FailureDomainIndex domain, const Rate& rate) {
+  if (link_) link_->remove_standby(domain, rate);
   const Rate previous = standby_[domain];
   if ((standby_[domain] -= rate) == Rate{}) standby_.erase(domain);
   if (!reaches_in_any_dimension(previous, failure_reserve_)) return;
@@ -114,6 +184,10 @@ Rate WorkerReservation::get_standby(FailureDomainIndex domain) const {
 Rate WorkerReservation::add_failure_reserve(const Rate& rate) const {
   if (const Rate bound = rate + failure_reserve_; bound.fits_within(capacity_, max_utilization_))
     return bound;
+  return add_largest_standby(rate);
+}
+
+Rate WorkerReservation::add_largest_standby(const Rate& rate) const {
   Rate total = rate;
   for (const auto& [domain, standby] : standby_) {
     if ((rate + standby).get_utilization(capacity_) > total.get_utilization(capacity_))
@@ -125,10 +199,35 @@ Rate WorkerReservation::add_failure_reserve(const Rate& rate) const {
 bool WorkerReservation::has_capacity(const Rate& rate) const {
   return add_failure_reserve(assigned_ + departing_ + rate)
              .fits_within(capacity_, max_utilization_) &&
-         rate.fits_within(capacity_, 1);
+         rate.fits_within(capacity_, 1) && (!link_ || link_->has_capacity(rate));
 }
 
-Rate WorkerReservation::get_deficit() const {
+bool WorkerReservation::has_standby_capacity(FailureDomainIndex domain, const Rate& rate) const {
+  return has_capacity_beside(get_standby(domain), rate, max_utilization_) &&
+         (!link_ || link_->has_standby_capacity(domain, rate));
+}
+
+bool WorkerReservation::has_node_standby_capacity(const OwnerId& owner, const Rate& rate) const {
+  return has_capacity_beside(get_node_standby(owner), rate, overcommit_ratio_) &&
+         (!link_ || link_->has_node_standby_capacity(owner, rate));
+}
+
+bool WorkerReservation::has_capacity_without_reserve(const Rate& rate) const {
+  return has_capacity_beside({}, rate, overcommit_ratio_) &&
+         (!link_ || link_->has_capacity_without_reserve(rate));
+}
+
+bool WorkerReservation::carries_assigned(const Rate& added) const {
+  return (assigned_ + added).fits_within(capacity_, overcommit_ratio_) &&
+         (!link_ || link_->carries_assigned(added));
+}
+
+bool WorkerReservation::covers_loss(FailureDomainIndex domain) const {
+  return (assigned_ + get_standby(domain)).fits_within(capacity_, max_utilization_) &&
+         (!link_ || link_->covers_loss(domain));
+}
+
+Rate WorkerReservation::get_own_deficit() const {
   const Rate total = add_failure_reserve(assigned_);
   if (total.fits_within(capacity_, max_utilization_)) return {};
   const double excess_share = 1 - max_utilization_ / total.get_utilization(capacity_);

@@ -59,6 +59,13 @@ ReservationTable::ReservationTable(const ClusterState& state, const PoolOptions&
 
 void ReservationTable::insert_tunnel(TunnelIndex index, TunnelReservation tunnel) {
   pool_.add_reservation(tunnel);
+  tunnel.has_own_load =
+      tunnel.load != 0 || tunnel.has_moved_since_summary || !tunnel.sources.empty();
+  if (WorkerLoads& loads = worker_loads_[tunnel.worker]; tunnel.has_own_load) {
+    loads.own_load_tunnels.insert(index);
+  } else {
+    ++loads.other_tunnel_count;
+  }
   reservation_count_ += 1 + tunnel.sources.size();
   tunnels_by_owner_[tunnel.worker.owner].insert(index);
   tunnels_by_owner_[tunnel.fallback.owner].insert(index);
@@ -75,6 +82,11 @@ TunnelReservation ReservationTable::extract_tunnel(TunnelIndex index) {
   auto entry = tunnels_.extract(index);
   IPSECGW_CHECK(!entry.empty(), "tunnel index {} has no reservation", index);
   TunnelReservation tunnel = std::move(entry.mapped());
+  separate_load(index, tunnel);
+  WorkerLoads& loads = worker_loads_.at(tunnel.worker);
+  loads.own_load_tunnels.erase(index);
+  if (loads.own_load_tunnels.empty() && loads.other_tunnel_count == 0)
+    worker_loads_.erase(tunnel.worker);
   pool_.remove_reservation(tunnel);
   displaced_tunnels_.erase(index);
   tunnels_with_shares_.erase(index);
@@ -96,8 +108,45 @@ const TunnelReservation* ReservationTable::find_tunnel(TunnelIndex index) const 
   return iterator == tunnels_.end() ? nullptr : &iterator->second;
 }
 
+Load ReservationTable::get_load(const TunnelReservation& tunnel) const {
+  return tunnel.has_own_load ? tunnel.load
+                             : get_worker_loads(tunnel.worker).get_other_tunnel_load();
+}
+
+const ReservationTable::WorkerLoads& ReservationTable::get_worker_loads(
+    const WorkerId& worker) const {
+  static const WorkerLoads empty_loads;
+  const auto entry = worker_loads_.find(worker);
+  return entry == worker_loads_.end() ? empty_loads : entry->second;
+}
+
+void ReservationTable::separate_load(TunnelIndex index, TunnelReservation& tunnel) {
+  if (std::exchange(tunnel.has_own_load, true)) return;
+  WorkerLoads& loads = worker_loads_.at(tunnel.worker);
+  tunnel.load = loads.get_other_tunnel_load();
+  loads.other_load -= tunnel.load;
+  --loads.other_tunnel_count;
+  loads.own_load_tunnels.insert(index);
+}
+
+void ReservationTable::merge_load(TunnelIndex index) {
+  TunnelReservation& tunnel = tunnels_.at(index);
+  if (!std::exchange(tunnel.has_own_load, false)) return;
+  WorkerLoads& loads = worker_loads_.at(tunnel.worker);
+  loads.other_load += std::exchange(tunnel.load, 0);
+  ++loads.other_tunnel_count;
+  loads.own_load_tunnels.erase(index);
+}
+
+void ReservationTable::set_other_load(const WorkerId& worker, Load load) {
+  const auto entry = worker_loads_.find(worker);
+  if (entry == worker_loads_.end() || entry->second.other_tunnel_count == 0) return;
+  pool_.add_load(worker, load - std::exchange(entry->second.other_load, load));
+}
+
 void ReservationTable::set_load(TunnelIndex index, Load load) {
   TunnelReservation& tunnel = tunnels_.at(index);
+  separate_load(index, tunnel);
   pool_.add_load(tunnel.worker, load - tunnel.load);
   tunnel.load = load;
   tunnel.has_moved_since_summary = false;

@@ -4,6 +4,8 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <cmath>
+
 #include "control_plane/placement/node_pool.h"
 #include "control_plane/store/cluster_state.h"
 
@@ -26,6 +28,19 @@ class ReservationTable {
     std::int32_t assigned_count = 0;
     std::int32_t fallback_count = 0;
   };
+  // Of the tunnels that are assigned to one worker. A tunnel has its own load while summaries name
+  // it and while it moves. The others have equal parts of one total, so no summary visits them.
+  struct WorkerLoads {
+    absl::btree_set<TunnelIndex> own_load_tunnels;
+    std::size_t other_tunnel_count = 0;
+    Load other_load = 0;
+
+    [[nodiscard]] Load get_other_tunnel_load() const {
+      return other_tunnel_count == 0
+                 ? 0
+                 : std::floor(other_load / static_cast<double>(other_tunnel_count));
+    }
+  };
   using TenantWorkers = absl::btree_map<WorkerId, TunnelCounts>;
 
   ReservationTable(const ClusterState& state, const PoolOptions& options, Callbacks callbacks);
@@ -41,8 +56,15 @@ class ReservationTable {
   // Returns null if there is none. The result is valid until the next change.
   [[nodiscard]] const TunnelReservation* find_tunnel(TunnelIndex index) const;
 
-  // Records what a summary of the tunnel's worker says.
+  [[nodiscard]] Load get_load(const TunnelReservation& tunnel) const;
+  // The result is valid until the next change.
+  [[nodiscard]] const WorkerLoads& get_worker_loads(const WorkerId& worker) const;
+  // These record what a summary of the worker says. set_load() gives the tunnel its own load, and
+  // merge_load() adds that to other_load again.
   void set_load(TunnelIndex index, Load load);
+  void merge_load(TunnelIndex index);
+  void set_other_load(const WorkerId& worker, Load load);
+  void measure_link_load(const proto::NodeLoad& summary) { pool_.measure_link_load(summary); }
   void set_share(TunnelIndex index, const Rate& share);
   void set_unlisted_shares(const WorkerId& worker, const Rate& shares) {
     pool_.set_unlisted_shares(worker, shares);
@@ -89,6 +111,8 @@ class ReservationTable {
     TenantWorkers workers;
   };
 
+  // It keeps the total load of the worker.
+  void separate_load(TunnelIndex index, TunnelReservation& tunnel);
   // increment is 1 or -1.
   static void count_tunnel(TenantWorkers& workers, const TunnelReservation& tunnel, int increment);
   [[nodiscard]] const TenantEntry& get_tenant_entry(const std::string& tenant) const;
@@ -101,6 +125,7 @@ class ReservationTable {
   absl::flat_hash_map<TunnelIndex, TunnelReservation> tunnels_;
   std::map<OwnerId, absl::btree_set<TunnelIndex>> tunnels_by_owner_;
   absl::flat_hash_map<std::string, TenantEntry> tenants_;
+  std::map<WorkerId, WorkerLoads> worker_loads_;
   absl::btree_set<TunnelIndex> tunnels_with_shares_;
   absl::btree_set<TunnelIndex> displaced_tunnels_;
   std::size_t reservation_count_ = 0;

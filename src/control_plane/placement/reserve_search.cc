@@ -39,7 +39,12 @@ class ReserveSearch {
   };
 
   Worker* add_worker(const WorkerId& id) {
-    const Worker worker{id, pool_.find_node(id.owner)->domain, *pool_.find_worker(id)};
+    Worker worker{id, pool_.find_node(id.owner)->domain, *pool_.find_worker(id)};
+    if (const WorkerReservation* link = worker.reservation.find_link()) {
+      std::shared_ptr<WorkerReservation>& copy = links_[id.owner];
+      if (!copy) copy = std::make_shared<WorkerReservation>(*link);
+      worker.reservation.set_link(copy);
+    }
     return &workers_.emplace(id, worker).first->second;
   }
 
@@ -174,7 +179,8 @@ class ReserveSearch {
   const ReservationTable& reservations_;
   const NodePool& pool_;
   std::map<WorkerId, Worker> workers_;
-  std::vector<Tunnel> tunnels_;  // Largest first.
+  std::map<OwnerId, std::shared_ptr<WorkerReservation>> links_;  // Copies, for workers_.
+  std::vector<Tunnel> tunnels_;                                  // Largest first.
   std::vector<std::pair<Worker*, Rate>> departures_;
   int step_count_ = 0;
 };

@@ -67,10 +67,11 @@ std::size_t count_attainable_nodes(const NodePool& pool) {
 
 std::size_t count_required_nodes(const PoolSummary& summary, const PoolOptions& options) {
   const double demand = std::max(summary.committed / options.overcommit_ratio, summary.load);
+  const double node_share = std::max(
+      demand / std::min(options.target_utilization, summary.admissible_share),
+      summary.expected_load / std::min(options.get_hot_utilization(), summary.admissible_share));
   const std::size_t count =
-      static_cast<std::size_t>(
-          std::ceil(demand / std::min(options.target_utilization, summary.admissible_share))) +
-      summary.reserve_node_count;
+      static_cast<std::size_t>(std::ceil(node_share)) + summary.reserve_node_count;
   return summary.has_deficit ? std::max(count, summary.node_count + 1) : count;
 }
 
@@ -138,6 +139,18 @@ std::size_t ScalingHysteresis::select_node_count(TimePoint current_time, std::si
                                                  std::size_t current_count) {
   record_requirement(current_time, required_count);
   return std::clamp(current_count, required_count, requirements_.front().node_count);
+}
+
+void GrowthRequest::request_count(std::size_t count, TimePoint end_time) {
+  count_ = std::max(count_, count);
+  end_time_ = end_time;
+}
+
+std::size_t GrowthRequest::update_count(TimePoint current_time, std::size_t active_count,
+                                        std::size_t attainable_count) {
+  count_ = std::min(count_, attainable_count);
+  if (active_count >= count_ || current_time >= end_time_) count_ = 0;
+  return count_;
 }
 
 }  // namespace ipsecgw

@@ -14,6 +14,7 @@ struct PoolSummary {
   double admissible_share = 1;         // See NodePool::get_admissible_share().
   double committed = 0;
   double load = 0;
+  double expected_load = 0;  // The caller's forecast.
   bool has_deficit = false;
 };
 
@@ -27,8 +28,8 @@ struct PoolSummary {
 // Returns how many nodes can be in service at most, without those that the operator has drained.
 [[nodiscard]] std::size_t count_attainable_nodes(const NodePool& pool);
 
-// Returns the nodes that the larger of commitments and load fills to the target utilization, plus
-// the failure reserve.
+// Returns the nodes that the larger of commitments and load fills to the target utilization, or the
+// expected load to the hot one, plus the failure reserve.
 [[nodiscard]] std::size_t count_required_nodes(const PoolSummary& summary,
                                                const PoolOptions& options);
 
@@ -62,6 +63,20 @@ class ScalingHysteresis {
 
   Duration delay_;
   std::deque<Requirement> requirements_;  // Times ascend and counts descend.
+};
+
+// A size that the totals do not call for: free capacity may be too fragmented to use.
+class GrowthRequest {
+ public:
+  // Requests do not add up.
+  void request_count(std::size_t count, TimePoint end_time);
+  // Returns the requested size, or zero once active_count has reached it or it has expired.
+  [[nodiscard]] std::size_t update_count(TimePoint current_time, std::size_t active_count,
+                                         std::size_t attainable_count);
+
+ private:
+  std::size_t count_ = 0;
+  TimePoint end_time_;
 };
 
 }  // namespace ipsecgw

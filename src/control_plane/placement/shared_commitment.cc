@@ -8,7 +8,7 @@ SharedCommitment SharedCommitment::from_record(const proto::TenantRecord& tenant
   const auto make_extra_rate = [&](const TrafficRate& base) {
     const auto bits = static_cast<double>(extra.bits_per_second());
     return TrafficRate{bits, base.bits_per_second == 0
-                                 ? bits / default_bits_per_packet
+                                 ? bits / small_commitment_bits_per_packet
                                  : bits / base.bits_per_second * base.packets_per_second};
   };
   return {.rate = rate,

@@ -5,15 +5,9 @@
 
 #include "control_plane/placement/reservation.h"
 #include "proto/configuration.pb.h"
+#include "shared/capacity/default_packet_rate.h"
 
 namespace ipsecgw {
-
-// The packet size of a commitment that has no explicit packet rate.
-inline constexpr std::uint64_t default_bits_per_packet = 500 * 8;
-
-[[nodiscard]] constexpr std::uint64_t get_default_packet_rate(std::uint64_t bits_per_second) {
-  return (bits_per_second + default_bits_per_packet - 1) / default_bits_per_packet;
-}
 
 struct SharedCommitment {
   // Leaves tier and the groups unset.

@@ -3,9 +3,7 @@
 #include "shared/common/units.h"
 
 namespace ipsecgw {
-namespace {
 
-// Returns the largest value below limit that satisfies predicate, or zero.
 std::uint64_t find_largest_value(std::uint64_t limit,
                                  absl::FunctionRef<bool(std::uint64_t)> predicate) {
   std::uint64_t largest = 0;
@@ -16,30 +14,33 @@ std::uint64_t find_largest_value(std::uint64_t limit,
   return largest;
 }
 
-}  // namespace
-
 tl::unexpected<Error> explain_shortage(const Rate& rate, std::string_view subject,
                                        absl::FunctionRef<bool(const Rate&)> has_capacity) {
   if (rate.bits_per_second == 0 && rate.packets_per_second == 0 && rate.get_tier() > 0) {
     return make_field_error(ErrorCode::resource_exhausted, "esp_ciphers",
                             "the added cost of these ciphers exceeds {}", subject);
   }
+  const std::string_view advice =
+      rate.get_tier() > 0 && has_capacity({rate.bits_per_second, rate.packets_per_second})
+          ? "; it fits if esp_ciphers has only AES-GCM"
+          : "";
   const auto has_capacity_for_bits = [&](std::uint64_t bits) {
     return has_capacity(Rate::create_in_tier(rate.get_tier(), bits, 0));
   };
   if (!has_capacity_for_bits(rate.bits_per_second)) {
     return make_field_error(
-        ErrorCode::resource_exhausted, "committed_rate", "{} exceeds {}, which is at most {}",
+        ErrorCode::resource_exhausted, "committed_rate", "{} exceeds {}, which is at most {}{}",
         format_bit_rate(rate.bits_per_second), subject,
-        format_bit_rate(find_largest_value(rate.bits_per_second, has_capacity_for_bits)));
+        format_bit_rate(find_largest_value(rate.bits_per_second, has_capacity_for_bits)), advice);
   }
   const auto has_capacity_for_packets = [&](std::uint64_t packets) {
     return has_capacity(Rate::create_in_tier(rate.get_tier(), rate.bits_per_second, packets));
   };
-  return make_field_error(ErrorCode::resource_exhausted, "committed_packet_rate",
-                          "{} packets/s exceeds {}, which is at most {} packets/s at this bit rate",
-                          rate.packets_per_second, subject,
-                          find_largest_value(rate.packets_per_second, has_capacity_for_packets));
+  return make_field_error(
+      ErrorCode::resource_exhausted, "committed_packet_rate",
+      "{} packets/s exceeds {}, which is at most {} packets/s at this bit rate{}",
+      rate.packets_per_second, subject,
+      find_largest_value(rate.packets_per_second, has_capacity_for_packets), advice);
 }
 
 }  // namespace ipsecgw

@@ -14,12 +14,22 @@
 namespace ipsecgw {
 namespace {
 
+template <typename Record>
+const Stored<Record>& get_current_entry(const ClusterState& state, const Stored<Record>& entry) {
+  if constexpr (std::is_same_v<Record, proto::NetworkRecord>) {
+    return *state.find_edited_network(entry.record.vni());
+  } else {
+    return entry;
+  }
+}
+
 using FieldNames = std::initializer_list<std::string_view>;
 
 // No update names these. They identify a record, or the scheduler maintains them.
 constexpr auto unrestored_field_names = std::to_array<std::string_view>(
     {"uid", "index", "vni", "has_shared_psk", "former_reauth_lifetime_seconds",
-     "reauth_lifetime_change_count", "is_suspended"});
+     "reauth_lifetime_change_count", "is_suspended", "service_address", "service_peers",
+     "reset_count"});
 
 RecordPaths list_changed_fields(const google::protobuf::Message& record,
                                 const google::protobuf::Message& current) {
@@ -173,7 +183,8 @@ class RequestPlanner {
     std::map<QualifiedName, RecordPair<Record>> saved_pairs;
     for (const auto& [key, entry] : (backup_.*table).get_entries()) {
       const QualifiedName name = get_name(entry.record);
-      if (!entry.is_damaged && !is_tenant_unknown(name.tenant)) saved_pairs[name].saved = &entry;
+      if (!entry.is_damaged && !is_tenant_unknown(name.tenant))
+        saved_pairs[name].saved = &get_current_entry(backup_, entry);
     }
     RecordPairs<Record> pairs;
     for (const auto& [key, entry] : (stored_.*table).get_entries()) {
@@ -190,8 +201,12 @@ class RequestPlanner {
                                          is_same_resource(match->second.saved->record, entry.record)
                                      ? match->second
                                      : pairs.emplace_back();
-      pair.stored = &entry.record;
-      pair.condition = (stored_.*table).get_condition(key);
+      pair.stored = &get_current_entry(stored_, entry).record;
+      if constexpr (std::is_same_v<Record, proto::NetworkRecord>) {
+        pair.condition = stored_.get_edited_network_condition(key);
+      } else {
+        pair.condition = (stored_.*table).get_condition(key);
+      }
     }
     for (auto& [name, pair] : saved_pairs) pairs.push_back(std::move(pair));
     std::ranges::stable_sort(pairs, {}, [](const RecordPair<Record>& pair) {
@@ -325,10 +340,15 @@ class RequestPlanner {
     return true;
   }
 
-  bool select_credentials(const proto::RemoteEndpointRecord& endpoint,
+  bool select_credentials(proto::RemoteEndpointRecord& endpoint,
                           const proto::RemoteEndpointRecord* stored) {
     if (stored == nullptr) {
       revived_names_.push_back(fmt::format("endpoint '{}'", format_key(get_name(endpoint))));
+    } else if (!revives_all()) {
+      copy_fields(*stored, {"radius_servers", "encrypted_radius_secret"}, endpoint);
+    } else if (is_same_secret(decrypt_radius_secret(master_key_, endpoint),
+                              decrypt_radius_secret(master_key_, *stored))) {
+      endpoint.set_encrypted_radius_secret(stored->encrypted_radius_secret());
     }
     return true;
   }
@@ -347,6 +367,7 @@ class RequestPlanner {
       copy_fields(*stored,
                   {"peer_id", "uses_certificates", "encrypted_psk", "encrypted_ppk", "ppk_id"},
                   tunnel);
+      if (stored->is_disabled()) tunnel.set_is_disabled(true);
       return true;
     }
     if (stored != nullptr && is_same_secret(psk, decrypt_psk(master_key_, *stored))) {
@@ -383,7 +404,7 @@ class RequestPlanner {
       });
       if (!networks.empty()) user.mutable_networks()->Assign(networks.begin(), networks.end());
       user.set_is_revoked(user.is_revoked() || stored->is_revoked() || networks.empty());
-      copy_fields(*stored, {"certificate_id", "encrypted_password_hash"}, user);
+      copy_fields(*stored, {"certificate_id", "encrypted_password_hash", "groups"}, user);
     }
     return true;
   }

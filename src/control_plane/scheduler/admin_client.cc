@@ -9,8 +9,17 @@ namespace {
 
 // Both controllers spend time on each byte of a copy. If large requests were repeated as often as
 // small ones, a tenant's copies would arrive faster than the scheduler can discard them.
-Duration get_retry_interval(const proto::ControlMessage& message) {
-  return 100ms + static_cast<std::int64_t>(message.ByteSizeLong() / 1000) * 2ms;
+//
+// Thousands of sign-ins may wait for probes at once. The scheduler keeps those (WaitingSignIns), so
+// their interval doubles. It starts higher if pending_count shows a backlog at the scheduler, which
+// repeats would enlarge.
+Duration get_retry_interval(const proto::ControlMessage& message, Duration elapsed_time,
+                            std::int64_t pending_count) {
+  constexpr Duration backoff_per_pending_request = 2ms;
+  const Duration sign_in_backoff = std::min<Duration>(
+      std::max(elapsed_time, (pending_count - 1) * backoff_per_pending_request), 900ms);
+  const Duration backoff = message.admin_request().has_open_session() ? sign_in_backoff : 0s;
+  return 100ms + backoff + static_cast<std::int64_t>(message.ByteSizeLong() / 1000) * 2ms;
 }
 
 // Only the scheduler's verdicts count.
@@ -51,6 +60,8 @@ AdminClient::AdminClient(ControllerContext& context, const PoolOptions& pool_opt
 
 void AdminClient::handle_message(const Member& sender, const proto::ControlMessage& message) {
   if (message.has_edge_report()) return edge_monitor_.handle_report(sender, message.edge_report());
+  if (message.has_capacity_report())
+    return capacity_client_.handle_report(message.capacity_report());
   if (message.has_admin_progress()) {
     extend_deadline(to_request_id(message.admin_progress().request_id()));
   }
@@ -105,8 +116,10 @@ void AdminClient::send_request(const RequestId& request_id) {
   if (const auto* lease = context_.state.leases.find_record(scheduler_lease_index)) {
     context_.transport.send_message(to_incarnation_id(lease->holder()), pending.message);
   }
-  pending.retry_timer.start_once(get_retry_interval(pending.message),
-                                 [this, request_id] { send_request(request_id); });
+  pending.retry_timer.start_once(
+      get_retry_interval(pending.message, context_.loop.get_time() - pending.start_time,
+                         std::ssize(pending_requests_)),
+      [this, request_id] { send_request(request_id); });
 }
 
 // A scheduler also reports progress while its commits wait for a store that is down.

@@ -6,6 +6,7 @@
 
 #include "control_plane/membership/edge_monitor.h"
 #include "control_plane/placement/pool_options.h"
+#include "control_plane/scheduler/capacity_client.h"
 #include "control_plane/scheduler/frontend_usage_tracker.h"
 #include "control_plane/scheduler/liveness_tracker.h"
 #include "control_plane/scheduler/path_checker.h"
@@ -38,12 +39,14 @@ class AdminClient {
   // Whether context.state shows that the request with request_id has succeeded.
   [[nodiscard]] bool is_request_applied(const RequestId& request_id) const;
 
+  [[nodiscard]] const ResponseIndex& get_responses() const { return responses_; }
   [[nodiscard]] const LivenessTracker& get_liveness() const { return liveness_; }
   [[nodiscard]] const FrontendUsageTracker& get_frontend_usage() const { return frontend_usage_; }
   [[nodiscard]] const EdgeMonitor& get_edge_monitor() const { return edge_monitor_; }
   // The options by which the scheduler admits commitments.
   [[nodiscard]] const PoolOptions& get_pool_options() const { return pool_options_; }
   [[nodiscard]] PathChecker& get_path_checker() { return path_checker_; }
+  [[nodiscard]] CapacityClient& get_capacity_client() { return capacity_client_; }
 
  private:
   struct PendingRequest {
@@ -69,6 +72,7 @@ class AdminClient {
   CallbackScope scope_;
   ResponseIndex responses_;
   PathChecker path_checker_{context_};
+  CapacityClient capacity_client_{context_};
 };
 
 }  // namespace ipsecgw

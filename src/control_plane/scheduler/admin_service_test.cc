@@ -77,6 +77,23 @@ TEST_F(AdminServiceTest, RepeatsALargeRequestAtABoundedByteRate) {
   EXPECT_LT(sent_byte_count, 500'000 * (AdminClient::request_timeout / 1s));
 }
 
+TEST_F(AdminServiceTest, RepeatsEachOfManyPendingSignInsAboutOnceASecond) {
+  constexpr std::size_t sign_in_count = 3000;
+  proto::AdminRequest request;
+  request.mutable_open_session();
+  std::size_t sent_count = 0;
+  control_plane.get_network().set_delivery_policy(
+      [&](const Member& /*sender*/, const Member& /*recipient*/, const auto& message) {
+        sent_count += message.admin_request().has_open_session() ? 1 : 0;
+        return std::vector<Duration>();
+      });
+
+  std::ignore = run_requests(std::vector(sign_in_count, request));
+
+  EXPECT_GE(sent_count, sign_in_count * (AdminClient::request_timeout / 1s));
+  EXPECT_LT(sent_count, sign_in_count * (AdminClient::request_timeout / 1s + 1));
+}
+
 TEST_F(AdminServiceTest, DrainWhoseCommitsOutlastTheTimeoutSucceeds) {
   ASSERT_EQ(create_tunnels(8), 8);
   control_plane.get_controller(0).store.set_call_policy(

@@ -1,6 +1,7 @@
 #include "control_plane/scheduler/admission.h"
 
 #include "control_plane/placement/colocated_frontends.h"
+#include "control_plane/placement/frontend_scaling.h"
 #include "control_plane/placement/scaling_policy.h"
 #include "control_plane/placement/shortage.h"
 #include "control_plane/placement/tenant_quota.h"
@@ -82,9 +83,15 @@ Expected<void> check_frontend_group(const NodePool& pool, const std::string& nam
       has_capacity);
   const double utilization =
       is_transit ? group.get_transit_utilization(rate) : group.get_utilization(rate);
-  const bool needs_growth = utilization <= flow_count && grows_with_pool(pool, group) &&
-                            group.get_withdrawn_count() < group.get_frontend_count();
-  return needs_growth ? make_unexpected(handle_shortage(refusal.value(), 1)) : refusal;
+  if (utilization > flow_count || group.get_withdrawn_count() == group.get_frontend_count()) {
+    return refusal;
+  }
+  if (find_scaled_group(pool.get_frontend_groups(), pool.get_options()) == &group) {
+    return make_unexpected(handle_shortage(refusal.value(), {.lacks_frontend = true}));
+  }
+  return grows_with_pool(pool, group)
+             ? make_unexpected(handle_shortage(refusal.value(), {.node_count = 1}))
+             : refusal;
 }
 
 // Shared commitments belong to no worker, so the pool's total must hold them beside all others.
@@ -97,14 +104,19 @@ struct PoolChange {
   std::size_t restartable_count = 0;  // Draining nodes that the autoscaler is about to retire.
 };
 
+// Whether the pool at max_nodes holds the booked rates if one changes from previous_rate to rate.
+bool holds_booked_rate(const NodePool& pool, const Rate& previous_rate, const Rate& rate,
+                       std::size_t restartable_count) {
+  const std::size_t stopped_count =
+      count_attainable_nodes(pool) + restartable_count - summarize_pool(pool).node_count;
+  return count_missing_nodes(pool, pool.get_booked_shared_rate(), previous_rate, rate,
+                             count_reserve_at_max_size(pool)) <= static_cast<double>(stopped_count);
+}
+
 Expected<void> check_pool_total(const NodePool& pool, const PoolChange& change,
                                 ShortageHandler handle_shortage) {
-  const std::size_t node_count = summarize_pool(pool).node_count;
-  const std::size_t max_node_count = count_attainable_nodes(pool) + change.restartable_count;
   const auto fits_max_pool = [&](const Rate& rate) {
-    return count_missing_nodes(pool, pool.get_booked_shared_rate(), change.previous_booked_rate,
-                               rate, count_reserve_at_max_size(pool)) <=
-           static_cast<double>(max_node_count - node_count);
+    return holds_booked_rate(pool, change.previous_booked_rate, rate, change.restartable_count);
   };
   constexpr std::string_view subject =
       "the capacity that the pool has free beside its failure reserve";
@@ -119,10 +131,16 @@ Expected<void> check_pool_total(const NodePool& pool, const PoolChange& change,
   const auto refusal = explain_shortage(change.required_rate, subject,
                                         [&](const Rate& rate) { return count_missing(rate) <= 0; });
   return make_unexpected(
-      handle_shortage(refusal.value(), static_cast<std::size_t>(std::ceil(missing_count))));
+      handle_shortage(refusal.value(), {static_cast<std::size_t>(std::ceil(missing_count))}));
 }
 
 }  // namespace
+
+bool fits_pool_total(const NodePool& pool, const Rate& added_rate) {
+  return pool.get_domain_count() > 0 &&
+         holds_booked_rate(pool, {}, added_rate, /*restartable_count=*/0) &&
+         check_backing(pool, added_rate).has_value();
+}
 
 double count_free_workers(const NodePool& pool) {
   const PoolSummary summary = summarize_pool(pool);
@@ -163,7 +181,7 @@ Expected<proto::AssignmentRecord> admit_commitment(ReservationTable& reservation
       previous == nullptr ? planner.admit_tunnel(tunnel, frontend_group, constraints.allows_transit)
                           : planner.change_commitment(tunnel.index(), rate);
   return assignment.map_error([&](const Error& refusal) {
-    return pool.fits_empty_worker(rate) ? handle_shortage(refusal, 1) : refusal;
+    return pool.fits_empty_worker(rate) ? handle_shortage(refusal, {.node_count = 1}) : refusal;
   });
 }
 
@@ -236,7 +254,7 @@ Expected<void> change_frontend_group(ReservationTable& reservations,
 Expected<void> check_shared_commitments(const NodePool& pool, std::size_t restartable_count) {
   if (pool.get_booked_shared_rate() == Rate{} ||
       check_pool_total(pool, {.restartable_count = restartable_count},
-                       [](Error refusal, std::size_t /*node_count*/) { return refusal; })) {
+                       [](Error refusal, const Shortage& /*shortage*/) { return refusal; })) {
     return {};
   }
   return make_error(ErrorCode::resource_exhausted,

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "control_plane/placement/shortage.h"
 #include "control_plane/scheduler/assignment_planner.h"
 
 namespace ipsecgw {
@@ -12,8 +13,8 @@ struct AdmissionConstraints {
   Rate headroom;
 };
 
-// Takes a refusal that node_count more running nodes could lift, and returns the one to report.
-using ShortageHandler = absl::FunctionRef<Error(Error refusal, std::size_t node_count)>;
+// Takes a refusal that more running machines could lift, and returns the one to report.
+using ShortageHandler = absl::FunctionRef<Error(Error refusal, const Shortage& shortage)>;
 
 // Reserves capacity for a new tunnel, or for the new commitment of an existing one.
 [[nodiscard]] Expected<proto::AssignmentRecord> admit_commitment(
@@ -35,6 +36,9 @@ using ShortageHandler = absl::FunctionRef<Error(Error refusal, std::size_t node_
 // restartable_count of the draining nodes count too.
 [[nodiscard]] Expected<void> check_shared_commitments(const NodePool& pool,
                                                       std::size_t restartable_count);
+
+// Whether the pool at its maximum size holds added_rate too, if that is finely divided.
+[[nodiscard]] bool fits_pool_total(const NodePool& pool, const Rate& added_rate);
 
 // Returns the uncommitted capacity of the pool at its maximum size, beside its failure reserve, in
 // workers of its first node. Stopped machines are assumed to be like that node, which must exist.

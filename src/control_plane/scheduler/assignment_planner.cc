@@ -41,11 +41,8 @@ Expected<void> check_failure_reserve(const NodePool& pool) {
 }  // namespace
 
 AssignmentPlanner::AssignmentPlanner(const ClusterState& state, ReservationTable& reservations,
-                                     std::uint64_t seed)
-    : state_(state),
-      reservations_(reservations),
-      pool_(reservations.get_pool()),
-      policy_(pool_, seed) {}
+                                     const NodePool& pool, std::uint64_t seed)
+    : state_(state), reservations_(reservations), pool_(pool), policy_(pool_, seed) {}
 
 Expected<proto::AssignmentRecord> AssignmentPlanner::admit_tunnel(const proto::TunnelRecord& record,
                                                                   const std::string& frontend_group,
@@ -95,28 +92,28 @@ Expected<Change> AssignmentPlanner::move_tunnel(TunnelIndex index, const std::st
   return make_error(moved.error().code, "the tunnel cannot move: {}", moved.error().to_string());
 }
 
-Expected<Change> AssignmentPlanner::evacuate_tunnel(TunnelIndex index, CapacityCheck check) {
-  const TunnelReservation original = reservations_.extract_tunnel(index);
-  const PoolNode* node = pool_.find_node(original.worker.owner);
-  if (check == CapacityCheck::enforce_without_reserve) {
-    TunnelReservation tunnel = original;
-    if (node == nullptr || !accepts_tunnels(*node)) {
-      const Expected<WorkerId> worker = policy_.select_worker(tunnel, accepts_tunnels, check);
-      if (!worker) {
-        reservations_.insert_tunnel(index, original);
-        return make_unexpected(worker.error());
-      }
-      set_worker(tunnel, *worker);
-    }
-    repair_fallback(tunnel);
-    return reassign_tunnel(index, std::move(tunnel));
+Expected<TunnelReservation> AssignmentPlanner::plan_evacuation(TunnelReservation tunnel,
+                                                               CapacityCheck check) {
+  const PoolNode* node = pool_.find_node(tunnel.worker.owner);
+  const bool keeps_worker = node != nullptr && accepts_tunnels(*node);
+  if (check != CapacityCheck::enforce_without_reserve) {
+    return keeps_worker ? replace_fallback(std::move(tunnel))
+                        : place_tunnel(std::move(tunnel), accepts_tunnels, check);
   }
-  auto evacuated = node != nullptr && accepts_tunnels(*node)
-                       ? replace_fallback(original)
-                       : place_tunnel(original, accepts_tunnels, check);
-  if (evacuated) return reassign_tunnel(index, std::move(*evacuated));
-  reservations_.insert_tunnel(index, original);
-  return make_unexpected(evacuated.error());
+  if (!keeps_worker) {
+    ASSIGN_OR_RETURN(const WorkerId worker, policy_.select_worker(tunnel, accepts_tunnels, check));
+    set_worker(tunnel, worker);
+  }
+  repair_fallback(tunnel);
+  return tunnel;
+}
+
+Change AssignmentPlanner::set_assignment(TunnelIndex index, const WorkerId& worker,
+                                         const WorkerId& fallback) {
+  TunnelReservation tunnel = reservations_.extract_tunnel(index);
+  if (worker != tunnel.worker) set_worker(tunnel, worker);
+  tunnel.fallback = fallback;
+  return reassign_tunnel(index, std::move(tunnel));
 }
 
 Expected<Change> AssignmentPlanner::rebalance_tunnel(TunnelIndex index) {
@@ -228,10 +225,8 @@ std::vector<Change> AssignmentPlanner::relieve_deficit(TunnelIndex index) {
 std::vector<Change> AssignmentPlanner::recover_reserve() {
   std::vector<Change> changes;
   for (const Reassignment& reassignment : plan_reserve_recovery(reservations_)) {
-    TunnelReservation tunnel = reservations_.extract_tunnel(reassignment.index);
-    set_worker(tunnel, reassignment.worker);
-    tunnel.fallback = reassignment.fallback;
-    changes.push_back(reassign_tunnel(reassignment.index, std::move(tunnel)));
+    changes.push_back(
+        set_assignment(reassignment.index, reassignment.worker, reassignment.fallback));
   }
   return changes;
 }
@@ -371,10 +366,7 @@ void AssignmentPlanner::set_worker(TunnelReservation& tunnel, const WorkerId& wo
 
 void AssignmentPlanner::repair_worker(TunnelReservation& tunnel) {
   const WorkerReservation* current = pool_.find_worker(tunnel.worker);
-  const bool is_overloaded =
-      current != nullptr &&
-      !(current->get_assigned() + tunnel.rate)
-           .fits_within(current->get_capacity(), pool_.get_options().overcommit_ratio);
+  const bool is_overloaded = current != nullptr && !current->carries_assigned(tunnel.rate);
   if (current != nullptr && accepts_tunnels(*pool_.find_node(tunnel.worker.owner)) &&
       !is_overloaded) {
     return;

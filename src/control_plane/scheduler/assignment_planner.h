@@ -11,7 +11,11 @@ namespace ipsecgw {
 // changes nothing. Only repair_tunnel() ever exceeds a worker's capacity.
 class AssignmentPlanner {
  public:
-  AssignmentPlanner(const ClusterState& state, ReservationTable& reservations, std::uint64_t seed);
+  AssignmentPlanner(const ClusterState& state, ReservationTable& reservations, std::uint64_t seed)
+      : AssignmentPlanner(state, reservations, reservations.get_pool(), seed) {}
+  // With another pool than that of reservations, only plan_evacuation() may be called.
+  AssignmentPlanner(const ClusterState& state, ReservationTable& reservations, const NodePool& pool,
+                    std::uint64_t seed);
 
   [[nodiscard]] Expected<proto::AssignmentRecord> admit_tunnel(const proto::TunnelRecord& record,
                                                                const std::string& frontend_group,
@@ -25,7 +29,12 @@ class AssignmentPlanner {
   [[nodiscard]] Expected<Change> move_tunnel(TunnelIndex index, const std::string& node_name);
 
   // Selects a new fallback, and first a new worker if the present one is draining.
-  [[nodiscard]] Expected<Change> evacuate_tunnel(TunnelIndex index, CapacityCheck check);
+  // The pool must not hold tunnel, and stays unchanged.
+  [[nodiscard]] Expected<TunnelReservation> plan_evacuation(TunnelReservation tunnel,
+                                                            CapacityCheck check);
+  // Applies such a plan. worker must be active.
+  [[nodiscard]] Change set_assignment(TunnelIndex index, const WorkerId& worker,
+                                      const WorkerId& fallback);
 
   // Moves a tunnel of a hot worker to one that has capacity for its load, possibly on the same
   // node.

@@ -281,7 +281,8 @@ TEST_F(AssignmentTest, RefusedDrainRestoresEveryReservation) {
   const auto outcomes =
       run_requests({make_set_draining({"n0"}, true), make_delete_tunnel({"acme", "t0"})});
 
-  EXPECT_THAT(format_outcome(outcomes[0]), HasSubstr("of the 1200 affected tunnels"));
+  // The deletion does not wait for the plan.
+  EXPECT_THAT(format_outcome(outcomes[0]), HasSubstr("of the 1199 affected tunnels"));
   EXPECT_EQ(format_outcome(outcomes[1]), "ok");
   EXPECT_EQ(create_tunnels(700, {.rate = make_rate(1)}), 601);
   EXPECT_THAT(list_violations(), IsEmpty());

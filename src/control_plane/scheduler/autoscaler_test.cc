@@ -159,6 +159,37 @@ TEST_F(AutoscalerTest, SuccessorWithoutSummariesKeepsThePool) {
   expect_stable_pool(11);
 }
 
+TEST_F(AutoscalerTest, SuccessorContinuesTheTrendThatItsPredecessorMeasured) {
+  for (int step = 1; step <= 40; ++step) {
+    set_load(0.2 * step);
+    run_traffic(6s);
+    if (step == 36) replace_scheduler(1);
+  }
+  // The load of 8 needs 11 nodes. It rises by 10 within the horizon.
+  EXPECT_EQ(fleet.get_machine_count(), 21);
+
+  run_traffic(3min);
+  expect_stable_pool(11);
+}
+
+TEST_F(AutoscalerTest, SuccessorExpectsTheRiseOfTheWeekBefore) {
+  const WallTime rise_time = loop.get_wall_time() - std::chrono::weeks(1) + 10min;
+  const std::int64_t minute = rise_time.time_since_epoch() / 1min;
+  for (const std::int64_t hour : {minute / 60 - 1, minute / 60, minute / 60 + 1}) {
+    proto::LoadHistoryRecord record;
+    record.set_unix_hour(hour);
+    while (record.node_loads_size() < 60) {
+      record.add_node_loads(60 * hour + record.node_loads_size() < minute ? 0 : 9);
+    }
+    control_plane.put_record(&ClusterState::load_history, LoadHistory::get_key(hour), record);
+  }
+  replace_scheduler(1);
+
+  run_traffic(10s);
+
+  EXPECT_EQ(fleet.get_machine_count(), 11);  // 9 / 0.925, rounded up, and one in reserve.
+}
+
 TEST_F(AutoscalerTest, DeposedSchedulerStartsNothing) {
   control_plane.elect_scheduler(1);
   loop.run_for(1s);
@@ -198,7 +229,7 @@ TEST_F(AutoscalerTest, StopsNoNodeWithUnstoredTraffic) {
       proto::NodeStatus status;
       *status.mutable_node() = entry.record.node();
       status.set_has_unstored_traffic(has_unstored_traffic);
-      control_plane.get_controller(0).service->handle_node_status(status);
+      control_plane.get_controller(0).service->get_pool_manager().handle_node_status(status);
     }
   };
   set_load(8);

@@ -89,7 +89,7 @@ Expected<void> DryRun::reserve_shared_capacity(const std::string& tenant,
                                  std::bind_front(&DryRun::explain_refusal, this));
 }
 
-Error DryRun::explain_refusal(Error refusal, std::size_t /*node_count*/) const {
+Error DryRun::explain_refusal(Error refusal, const Shortage& /*shortage*/) const {
   const NodePool& pool = reservations_->get_pool();
   if (pool.get_nodes().size() < pool.get_options().max_node_count) {
     refusal.message += "; a dry run does not count the nodes that the autoscaler could start";

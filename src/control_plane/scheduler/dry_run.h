@@ -32,7 +32,7 @@ class DryRun {
   void load_tunnel(const proto::TunnelRecord& tunnel);
   [[nodiscard]] Expected<void> reserve_shared_capacity(const std::string& tenant,
                                                        const SharedCommitment& commitment);
-  [[nodiscard]] Error explain_refusal(Error refusal, std::size_t node_count) const;
+  [[nodiscard]] Error explain_refusal(Error refusal, const Shortage& shortage) const;
   void release_capacity(TunnelIndex index);
 
   const ClusterState& state_;

@@ -114,7 +114,9 @@ bool fits_free_capacity(const ClusterState& state, const std::string& frontend_g
   if (record == nullptr) return true;
   const proto::NodeRecord* node = state.nodes.find_record(to_owner_id(record->reference_node()));
   if (node != nullptr &&
-      !rate.fits_within(CapacityModel::from_node(node->node()), record->worker_count())) {
+      !rate.fits_within(
+          CapacityModel::from_node(node->node()).divide_link(node->node().workers_size()),
+          record->worker_count())) {
     return false;
   }
   const auto frontend_count = record->frontend_counts().find(frontend_group);

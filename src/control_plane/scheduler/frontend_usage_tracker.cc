@@ -24,13 +24,10 @@ FrontendUsageTracker::FrontendUsageTracker(ControllerContext& context) : context
     const auto commitment = SharedCommitment::from_record(current->record);
     if (!commitment.is_empty()) shared_commitments_[name] = commitment;
   };
-  const auto handle_frontend = [this](const IncarnationId& frontend, const auto*... /*entries*/) {
-    samples_.erase(frontend);
-  };
   const ClusterState& state = context.state;
-  subscriptions_ = {
-      state.networks.watch_entries(handle_network), state.tunnels.watch_entries(handle_tunnel),
-      state.tenants.watch_entries(handle_tenant), state.frontends.add_listener(handle_frontend)};
+  subscriptions_ = {state.networks.watch_entries(handle_network),
+                    state.tunnels.watch_entries(handle_tunnel),
+                    state.tenants.watch_entries(handle_tenant)};
 }
 
 void FrontendUsageTracker::count_tunnel(const Stored<proto::TunnelRecord>* tunnel, bool is_added) {
@@ -42,27 +39,17 @@ void FrontendUsageTracker::count_tunnel(const Stored<proto::TunnelRecord>* tunne
   if (group.empty() && network_total == Rate{}) networks_.erase(tunnel->record.vni());
 }
 
-void FrontendUsageTracker::handle_status(const IncarnationId& frontend,
-                                         const proto::FrontendStatus& status) {
-  if (context_.state.frontends.find_entry(frontend) == nullptr) return;
-  const TimePoint time = context_.loop.get_time();
-  const TrafficCount count{status.steered_packet_count(), status.steered_byte_count()};
-  Sample& sample = samples_.try_emplace(frontend, Sample{time, count}).first->second;
-  sample.is_ready = !status.is_unready();
-  const bool is_overtaken =
-      count.packet_count < sample.count.packet_count || count.byte_count < sample.count.byte_count;
-  if (time < sample.time + 1s || is_overtaken) return;
-  sample = {time, count, (count - sample.count).get_rate(time - sample.time), sample.is_ready};
-}
-
-bool FrontendUsageTracker::is_ready(const IncarnationId& frontend) const {
-  const auto sample = samples_.find(frontend);
-  return sample != samples_.end() && sample->second.is_ready;
-}
-
 Rate FrontendUsageTracker::get_current_rate(const SharedCommitment& commitment) const {
   const WallTime time = context_.loop.get_wall_time();
   return commitment.get_max_rate(time, time);
+}
+
+std::vector<std::string> FrontendUsageTracker::list_groups_with_tunnels() const {
+  std::vector<std::string> groups;
+  for (const auto& [group, total] : group_totals_) {
+    if (!group.empty() && total != Rate{}) groups.push_back(group);
+  }
+  return groups;
 }
 
 Rate FrontendUsageTracker::sum_shared_commitments() const {
@@ -95,12 +82,10 @@ std::map<std::string, FrontendUsage> FrontendUsageTracker::list_usages() const {
                          totals[name].packets_per_second / share_count};
     for (const auto& [incarnation, record] : members) {
       const CapacityModel capacity = CapacityModel::from_frontend(record);
-      const TrafficRate load =
-          samples_.contains(incarnation) ? samples_.at(incarnation).rate : TrafficRate{};
-      usages[record.name()] = {
-          state.frontends.find_record(incarnation), committed, load,
-          committed.get_utilization(capacity),
-          Rate::create_in_tier(/*tier=*/0, TwoWayRate{load}).get_utilization(capacity)};
+      const TrafficRate load = meter_.find_rate(incarnation).value_or(TrafficRate{});
+      usages[record.name()] = {state.frontends.find_record(incarnation), committed, load,
+                               committed.get_utilization(capacity),
+                               compute_frontend_utilization(record, load)};
     }
   }
   return usages;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "control_plane/placement/shared_commitment.h"
-#include "control_plane/store/controller_context.h"
+#include "control_plane/scheduler/frontend_load_meter.h"
 
 namespace ipsecgw {
 
@@ -19,28 +19,26 @@ class FrontendUsageTracker {
  public:
   explicit FrontendUsageTracker(ControllerContext& context);
 
-  void handle_status(const IncarnationId& frontend, const proto::FrontendStatus& status);
+  void handle_status(const IncarnationId& frontend, const proto::FrontendStatus& status) {
+    meter_.handle_status(frontend, status);
+  }
 
-  // Whether the latest status of frontend says that it could take over another's traffic.
-  [[nodiscard]] bool is_ready(const IncarnationId& frontend) const;
+  // See FrontendLoadMeter::is_ready().
+  [[nodiscard]] bool is_ready(const IncarnationId& frontend) const {
+    return meter_.is_ready(frontend);
+  }
   // By name.
   [[nodiscard]] std::map<std::string, FrontendUsage> list_usages() const;
+  [[nodiscard]] std::vector<std::string> list_groups_with_tunnels() const;
   // Returns the total of the tenants' shared commitments that apply now.
   [[nodiscard]] Rate sum_shared_commitments() const;
 
  private:
-  struct Sample {
-    TimePoint time;
-    TrafficCount count;
-    TrafficRate rate;
-    bool is_ready = false;
-  };
-
   void count_tunnel(const Stored<proto::TunnelRecord>* tunnel, bool is_added);
   [[nodiscard]] Rate get_current_rate(const SharedCommitment& commitment) const;
 
   ControllerContext& context_;
-  std::map<IncarnationId, Sample> samples_;
+  FrontendLoadMeter meter_{context_};
   absl::flat_hash_map<Vni, std::pair<std::string, Rate>> networks_;  // Their groups and totals.
   std::map<std::string, Rate> group_totals_;
   std::map<std::string, SharedCommitment> shared_commitments_;

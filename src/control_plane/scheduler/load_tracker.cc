@@ -1,6 +1,7 @@
 #include "control_plane/scheduler/load_tracker.h"
 
 #include <cmath>
+#include <span>
 
 #include "shared/common/proto_conversion.h"
 
@@ -8,6 +9,8 @@ namespace ipsecgw {
 namespace {
 
 constexpr Duration smoothing_time = 500ms;
+// A tunnel that no summary names loses its own load at this much above twice that of the others.
+constexpr double idle_utilization = 1e-5;
 
 // One tunnel cannot use more than one worker, so offered traffic beyond that must not grow the
 // pool.
@@ -31,14 +34,14 @@ void LoadTracker::handle_summary(const proto::NodeLoad& summary, TimePoint curre
                   [&](const auto& other) { return pool.find_node(other.first) == nullptr; });
   }
 
+  reservations_.measure_link_load(summary);
   Coverage coverage = collect_measured_tunnels(*node);
   coverage.has_moving_tunnels |=
       node->total.has_departing() || departure_count != last.departure_count;
   const Duration interval = current_time - last.time;
   if (!is_first) coverage.weight = to_seconds(interval) / to_seconds(interval + smoothing_time);
-  for (int index = 0; index < summary.workers_size(); ++index) {
-    update_loads(node->workers[index], summary.workers(index), coverage.indexes[index], coverage);
-  }
+  for (WorkerId worker{node->owner, 0}; worker.index < node->workers.size(); ++worker.index)
+    update_loads(worker, summary.workers(worker.index), coverage);
 }
 
 bool LoadTracker::is_complete() const {
@@ -50,14 +53,16 @@ bool LoadTracker::is_complete() const {
 LoadTracker::Coverage LoadTracker::collect_measured_tunnels(const PoolNode& node) {
   Coverage coverage;
   coverage.indexes.resize(node.workers.size());
-  for (const TunnelIndex index : reservations_.list_assigned_tunnels(node.owner)) {
-    const TunnelReservation& tunnel = *reservations_.find_tunnel(index);
-    coverage.has_moving_tunnels |= tunnel.has_moved_since_summary;
-    if (!tunnel.sources.empty()) continue;
-    if (tunnel.has_moved_since_summary) {
-      reservations_.set_load(index, tunnel.load);
-    } else {
-      coverage.indexes[tunnel.worker.index].push_back(index);
+  for (WorkerId worker{node.owner, 0}; worker.index < node.workers.size(); ++worker.index) {
+    for (const TunnelIndex index : reservations_.get_worker_loads(worker).own_load_tunnels) {
+      const TunnelReservation& tunnel = *reservations_.find_tunnel(index);
+      coverage.has_moving_tunnels |= tunnel.has_moved_since_summary;
+      if (!tunnel.sources.empty()) continue;
+      if (tunnel.has_moved_since_summary) {
+        reservations_.set_load(index, tunnel.load);
+      } else {
+        coverage.indexes[worker.index].push_back(index);
+      }
     }
   }
   return coverage;
@@ -65,23 +70,43 @@ LoadTracker::Coverage LoadTracker::collect_measured_tunnels(const PoolNode& node
 
 // The tunnels that the summary does not name share the rest of the worker's load equally. While
 // tunnels move, an unknown part of that rest is theirs, so it is only an upper bound.
-void LoadTracker::update_loads(const WorkerReservation& worker, const proto::WorkerLoad& summary,
-                               const std::vector<TunnelIndex>& indexes, const Coverage& coverage) {
+void LoadTracker::update_loads(const WorkerId& worker, const proto::WorkerLoad& summary,
+                               Coverage& coverage) {
+  const Load capacity = reservations_.get_pool().find_worker(worker)->get_load_capacity();
+  std::vector<TunnelIndex>& indexes = coverage.indexes[worker.index];
   absl::flat_hash_map<TunnelIndex, double> named(summary.busiest_tunnels_size());
   double remainder = summary.utilization();
-  for (const proto::TunnelLoad& tunnel : summary.busiest_tunnels()) {
-    named[tunnel.tunnel_index()] = tunnel.utilization();
-    remainder -= tunnel.utilization();
+  for (const proto::TunnelLoad& entry : summary.busiest_tunnels()) {
+    named[entry.tunnel_index()] = entry.utilization();
+    remainder -= entry.utilization();
+    const TunnelReservation* tunnel = reservations_.find_tunnel(entry.tunnel_index());
+    if (tunnel == nullptr || tunnel->worker != worker || tunnel->has_own_load) continue;
+    reservations_.set_load(entry.tunnel_index(), reservations_.get_load(*tunnel));
+    indexes.push_back(entry.tunnel_index());
   }
-  const auto unnamed_count = static_cast<double>(std::count_if(
-      indexes.begin(), indexes.end(), [&](TunnelIndex index) { return !named.contains(index); }));
-  for (const TunnelIndex index : indexes) {
-    const auto entry = named.find(index);
-    const double utilization = entry == named.end() ? remainder / unnamed_count : entry->second;
-    const Load sample = clamp_utilization(utilization) * worker.get_load_capacity();
-    const Load load = reservations_.find_tunnel(index)->load;
-    if (entry == named.end() && coverage.has_moving_tunnels && sample > load) continue;
-    reservations_.set_load(index, std::round(std::lerp(load, sample, coverage.weight)));
+  const auto first_unnamed = std::partition(
+      indexes.begin(), indexes.end(), [&](TunnelIndex index) { return named.contains(index); });
+  const std::span unnamed_indexes(first_unnamed, indexes.end());
+  for (auto index = indexes.begin(); index != first_unnamed; ++index) {
+    const Load sample = clamp_utilization(named[*index]) * capacity;
+    reservations_.set_load(*index, std::round(std::lerp(reservations_.find_tunnel(*index)->load,
+                                                        sample, coverage.weight)));
+  }
+
+  const ReservationTable::WorkerLoads& loads = reservations_.get_worker_loads(worker);
+  const auto other_count = static_cast<double>(loads.other_tunnel_count);
+  const double unnamed_count = other_count + static_cast<double>(unnamed_indexes.size());
+  if (unnamed_count == 0) return;
+  const Load unnamed_sample = clamp_utilization(remainder / unnamed_count) * capacity;
+  const auto smooth_load = [&](Load load, Load sample) {
+    if (coverage.has_moving_tunnels && sample > load) return load;
+    return std::round(std::lerp(load, sample, coverage.weight));
+  };
+  reservations_.set_other_load(worker, smooth_load(loads.other_load, unnamed_sample * other_count));
+  for (const TunnelIndex index : unnamed_indexes) {
+    const Load load = smooth_load(reservations_.find_tunnel(index)->load, unnamed_sample);
+    reservations_.set_load(index, load);
+    if (load <= 2 * unnamed_sample + idle_utilization * capacity) reservations_.merge_load(index);
   }
 }
 

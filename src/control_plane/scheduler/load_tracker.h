@@ -8,7 +8,8 @@
 namespace ipsecgw {
 
 // The load is kept in the tunnel's reservation, so it follows a reassignment at once, and no later
-// decision counts on capacity that an unfinished move has taken. Nothing is stored.
+// decision counts on capacity that an unfinished move has taken. Nothing is stored. A summary costs
+// time only for the tunnels that have their own load (ReservationTable::WorkerLoads).
 class LoadTracker {
  public:
   explicit LoadTracker(ReservationTable& reservations) : reservations_(reservations) {}
@@ -29,15 +30,14 @@ class LoadTracker {
 
   // What one summary covers.
   struct Coverage {
-    // By worker index, the tunnels that ran there during the whole interval.
+    // By worker index, the tunnels with their own load that ran there during the whole interval.
     std::vector<std::vector<TunnelIndex>> indexes;
     bool has_moving_tunnels = false;
     double weight = 1;  // Of the summary, against the earlier ones.
   };
 
   [[nodiscard]] Coverage collect_measured_tunnels(const PoolNode& node);
-  void update_loads(const WorkerReservation& worker, const proto::WorkerLoad& summary,
-                    const std::vector<TunnelIndex>& indexes, const Coverage& coverage);
+  void update_loads(const WorkerId& worker, const proto::WorkerLoad& summary, Coverage& coverage);
 
   ReservationTable& reservations_;
   const std::vector<OwnerId> initial_owners_ = reservations_.get_pool().list_owners();

@@ -8,8 +8,9 @@
 
 namespace ipsecgw {
 
-// Starts and stops the machine or process of the data node with a given name. Both operations must
-// be idempotent, because a new scheduler repeats those that its predecessor may not have finished.
+// Starts and stops the machine or process of the data node or front end with a given name. Both
+// operations must be idempotent, because a new scheduler repeats those that its predecessor may not
+// have finished.
 //
 // A call does not block. Its callback runs later on the event loop, at most once: an operation may
 // hang, and a later call for the same name cancels it.

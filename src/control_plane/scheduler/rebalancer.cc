@@ -20,8 +20,9 @@ Rebalancer::Rebalancer(EventLoop& loop, const ReservationTable& reservations,
       on_shortage_(std::move(on_shortage)),
       job_(loop) {}
 
-void Rebalancer::start_pass() {
+void Rebalancer::start_pass(double growth_factor) {
   if (job_.is_running()) return;
+  growth_factor_ = growth_factor;
   ++pass_number_;
   std::erase_if(last_move_passes_, [this](const auto& entry) {
     return entry.second + cooldown_pass_count <= pass_number_;
@@ -32,7 +33,7 @@ void Rebalancer::start_pass() {
   for (const PoolNode& node : pool_.get_nodes()) {
     for (WorkerId worker{node.owner, 0}; worker.index < node.workers.size(); ++worker.index) {
       const double utilization = node.workers[worker.index].get_load_utilization();
-      if (utilization <= pool_.get_options().get_hot_utilization()) continue;
+      if (growth_factor * utilization <= pool_.get_options().get_hot_utilization()) continue;
       hot_workers_.insert(worker);
       if (previously_hot_workers.contains(worker)) pending_workers_.push_back(worker);
     }
@@ -41,7 +42,7 @@ void Rebalancer::start_pass() {
 }
 
 bool Rebalancer::run_step() {
-  const Load excess = get_excess(pool_.get_options().target_utilization);
+  const Load excess = get_excess(pool_.get_options().target_utilization / growth_factor_);
   if (excess > 0 && !candidates_.empty()) {
     move_best_candidate(excess);
     return true;
@@ -62,15 +63,31 @@ void Rebalancer::collect_candidates() {
   candidates_.clear();
   const WorkerReservation* worker = pool_.find_worker(source_);
   if (worker == nullptr) return;
-  for (const TunnelIndex index : reservations_.list_assigned_tunnels(source_.owner)) {
+  const auto is_movable = [&](Load load) {
+    const double utilization = load / worker->get_load_capacity();
+    return utilization >= min_moved_utilization &&
+           utilization <= pool_.get_options().get_fill_limit();
+  };
+  const auto add_candidate = [&](TunnelIndex index) {
     const TunnelReservation& tunnel = *reservations_.find_tunnel(index);
-    const double utilization = tunnel.load / worker->get_load_capacity();
+    const Load load = reservations_.get_load(tunnel);
     if (tunnel.worker != source_ || !tunnel.sources.empty() || last_move_passes_.contains(index) ||
-        utilization < min_moved_utilization || utilization > pool_.get_options().get_fill_limit()) {
-      continue;
+        !is_movable(load)) {
+      return;
     }
-    candidates_.emplace(tunnel.load, index);
+    candidates_.emplace(load, index);
     if (candidates_.size() > max_candidate_count) candidates_.erase(candidates_.begin());
+  };
+  const ReservationTable::WorkerLoads& loads = reservations_.get_worker_loads(source_);
+  for (const TunnelIndex index : loads.own_load_tunnels) add_candidate(index);
+
+  // The other tunnels have equal loads, so any of them serve.
+  const Load other_load = loads.get_other_tunnel_load();
+  if (!is_movable(other_load)) return;
+  for (const TunnelIndex index : reservations_.get_tunnels_by_owner().at(source_.owner)) {
+    if (candidates_.size() == max_candidate_count && candidates_.begin()->first >= other_load)
+      return;
+    add_candidate(index);
   }
 }
 
@@ -92,7 +109,7 @@ void Rebalancer::move_best_candidate(Load excess) {
 // Returns the load of source_ above utilization.
 Load Rebalancer::get_excess(double utilization) const {
   const WorkerReservation* worker = pool_.find_worker(source_);
-  return worker == nullptr ? 0 : worker->get_load() - utilization * worker->get_load_capacity();
+  return worker == nullptr ? 0 : worker->get_excess_load(utilization);
 }
 
 }  // namespace ipsecgw

@@ -15,7 +15,8 @@ class Rebalancer {
              CommitQueue& commits, Task on_shortage);
 
   // Offloads, in later tasks, each worker that is hot now and was at the previous call.
-  void start_pass();
+  // A worker counts as if its load were growth_factor times as high.
+  void start_pass(double growth_factor);
   void cancel_pass() { job_.cancel(); }
 
  private:
@@ -30,6 +31,7 @@ class Rebalancer {
   CommitQueue& commits_;
   Task on_shortage_;
   std::uint64_t pass_number_ = 0;
+  double growth_factor_ = 1;
   std::map<TunnelIndex, std::uint64_t> last_move_passes_;  // Only of the recent moves.
   std::set<WorkerId> hot_workers_;
   std::vector<WorkerId> pending_workers_;

@@ -49,7 +49,7 @@ class RemoteAccessTest : public testing::Test, public AdminHarness {
     *answer.mutable_source() = session->peer();
     for (std::size_t index = 0; index < TestControlPlane::controller_count; ++index) {
       if (auto& service = control_plane.get_controller(index).service) {
-        service->get_session_admission().handle_probe_answer(answer);
+        service->handle_probe_answer(answer);
       }
     }
   }
@@ -132,6 +132,34 @@ class RemoteAccessTest : public testing::Test, public AdminHarness {
     return request;
   }
 
+  std::string set_radius_server(bool has_server) {
+    EXPECT_EQ(update_endpoint("encrypted_radius_secret",
+                              [](auto& endpoint) { endpoint.set_encrypted_radius_secret("x"); }),
+              "ok");
+    return update_endpoint("radius_servers", [&](auto& endpoint) {
+      if (!has_server) return;
+      *endpoint.add_radius_servers() = to_proto(Endpoint::parse("192.168.0.10:1812").value());
+    });
+  }
+
+  proto::AdminRequest make_radius_sign_in(const std::string& user, const std::string& group = "") {
+    proto::AdminRequest request = make_sign_in(user);
+    request.mutable_open_session()->set_radius_session_limit(1);
+    request.mutable_open_session()->mutable_session()->set_uses_radius(true);
+    if (!group.empty()) request.mutable_open_session()->mutable_session()->add_groups(group);
+    return request;
+  }
+
+  std::string set_user_field(const std::string& path, const auto& set_field) {
+    proto::AdminRequest request;
+    proto::UserRecord& user = *request.mutable_update_user()->mutable_user();
+    user.set_tenant("acme");
+    user.set_name("alice");
+    set_field(user);
+    request.mutable_update_user()->add_paths(path);
+    return get_outcome(request);
+  }
+
   // A sign-in of the client of session s1.
   proto::AdminRequest make_reauthentication(const std::vector<std::string>& addresses) {
     proto::AdminRequest request = make_sign_in("alice", addresses);
@@ -200,6 +228,102 @@ class RemoteAccessTest : public testing::Test, public AdminHarness {
  private:
   int session_count_ = 0;
 };
+
+TEST_F(RemoteAccessTest, NetworkHasTheServiceAddressWhileItsEndpointHasAServer) {
+  ASSERT_EQ(create_endpoint({"fd00::/64", "10.8.0.0/31", "10.9.0.0/30"}), "ok");
+  const auto get_network = [&] {
+    return state.networks.find_record(state.get_networks_by_name().at({"acme", "prod"}));
+  };
+  EXPECT_THAT(get_outcome(make_radius_sign_in("alice")), HasSubstr("lost its radius_servers"));
+  ASSERT_EQ(set_radius_server(true), "ok");
+  EXPECT_EQ(to_ip_address(get_network()->service_address()).to_string(), "10.9.0.0");
+  EXPECT_THAT(get_network()->service_peers(), SizeIs(1));
+  ASSERT_EQ(create_user("alice"), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.0"})), "ok");
+  ASSERT_EQ(get_outcome(make_radius_sign_in("alice")), "ok");
+  EXPECT_THAT(list_leases(), testing::Each(Pair(testing::_, testing::Ne("10.9.0.0/32"))));
+
+  ASSERT_EQ(set_radius_server(false), "ok");
+
+  EXPECT_THAT(list_leases(), ElementsAre(Key("s2")));
+  loop.run_for(59s);
+  EXPECT_THAT(get_network()->service_peers(), SizeIs(1));
+  loop.run_for(17s);
+  EXPECT_THAT(get_network()->service_address(), IsEmpty());
+  EXPECT_THAT(get_network()->service_peers(), IsEmpty());
+}
+
+TEST_F(RemoteAccessTest, RetainedServiceAddressEndsOnceAClientCouldLeaseIt) {
+  ASSERT_EQ(create_endpoint({"10.9.1.0/24"}), "ok");
+  ASSERT_EQ(set_radius_server(true), "ok");
+  ASSERT_EQ(set_radius_server(false), "ok");
+
+  ASSERT_EQ(update_endpoint("address_pools",
+                            [](auto& endpoint) {
+                              *endpoint.add_address_pools() =
+                                  to_proto(IpPrefix::parse("10.9.0.0/23").value());
+                            }),
+            "ok");
+
+  const Vni vni = state.get_networks_by_name().at({"acme", "prod"});
+  EXPECT_THAT(state.networks.find_record(vni)->service_address(), IsEmpty());
+}
+
+TEST_F(RemoteAccessTest, ServiceAddressIsNotALeaseFromAnEarlierPool) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/23"}), "ok");
+  ASSERT_EQ(set_radius_server(true), "ok");
+  proto::AdminRequest request = make_radius_sign_in("alice");
+  request.mutable_open_session()->set_requested_addresses(
+      0, to_proto(IpAddress::parse("10.9.1.0").value()));
+  ASSERT_EQ(get_outcome(request), "ok");
+  EXPECT_THAT(update_endpoint("address_pools",
+                              [](auto& endpoint) {
+                                *endpoint.add_address_pools() =
+                                    to_proto(IpPrefix::parse("10.9.1.0/24").value());
+                              }),
+              HasSubstr("the service_address would be 10.9.1.0"));
+}
+
+TEST_F(RemoteAccessTest, RadiusUserHasASessionLimitAndIsRefusedWhileItsNamesakeIsRevoked) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
+  ASSERT_EQ(set_radius_server(true), "ok");
+  ASSERT_EQ(get_outcome(make_radius_sign_in("alice")), "ok");
+  EXPECT_THAT(get_outcome(make_radius_sign_in("alice")), HasSubstr("max_sessions is 1"));
+  ASSERT_EQ(create_user("alice"), "ok");
+  EXPECT_THAT(list_leases(), SizeIs(1));
+
+  ASSERT_EQ(set_user_field("is_revoked", [](auto& user) { user.set_is_revoked(true); }), "ok");
+
+  EXPECT_THAT(list_leases(), IsEmpty());
+  EXPECT_THAT(get_outcome(make_radius_sign_in("alice")), HasSubstr("is revoked"));
+}
+
+TEST_F(RemoteAccessTest, SessionEndsWhenItLosesItsGroup) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
+  ASSERT_EQ(set_radius_server(true), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
+  ASSERT_EQ(set_user_field("groups", [](auto& user) { user.add_groups("staff"); }), "ok");
+  ASSERT_EQ(update_endpoint("group_routes",
+                            [](auto& endpoint) {
+                              proto::GroupRoute& route = *endpoint.add_group_routes();
+                              route.set_group("staff");
+                              *route.mutable_prefix() =
+                                  to_proto(IpPrefix::parse("192.168.0.0/25").value());
+                            }),
+            "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
+  ASSERT_EQ(get_outcome(make_radius_sign_in("bob", "staff")), "ok");
+  ASSERT_EQ(get_outcome(make_radius_sign_in("carol", "guests")), "ok");
+
+  ASSERT_EQ(
+      update_endpoint("requires_group", [](auto& endpoint) { endpoint.set_requires_group(true); }),
+      "ok");
+  EXPECT_THAT(list_leases(), ElementsAre(Key("s1"), Key("s2")));
+  ASSERT_EQ(set_user_field("groups", [](auto& /*user*/) {}), "ok");
+  EXPECT_THAT(list_leases(), ElementsAre(Key("s2")));
+  EXPECT_THAT(get_outcome(make_sign_in("alice")), HasSubstr("requires_group is true"));
+  EXPECT_THAT(get_outcome(make_radius_sign_in("carol", "guests")), HasSubstr("[guests]"));
+}
 
 TEST_F(RemoteAccessTest, PoolsContainNoRemotePrefixAndNoRoute) {
   ASSERT_EQ(get_outcome(make_create_tunnel({.remote_prefix = "10.1.0.0/16"})), "ok");
@@ -294,6 +418,18 @@ TEST_F(RemoteAccessTest, SignInAtMaxSessionsReplacesOnlyADeadSession) {
 
   EXPECT_EQ(get_outcome(make_sign_in("alice")), "ok");
   EXPECT_THAT(list_leases(), ElementsAre(Key("s1"), Key("s4")));
+}
+
+TEST_F(RemoteAccessTest, WaitingSignInNeedsNoRepeatOnceTheDeadSessionHasEnded) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/30"}), "ok");
+  ASSERT_EQ(create_user("alice", 1), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
+  dead_sessions_ = {1};
+
+  control_plane.get_controller(0).service->handle_request(assign_request_id(make_sign_in("alice")));
+  loop.run_for(1s);
+
+  EXPECT_THAT(list_leases(), ElementsAre(Key("s2")));
 }
 
 TEST_F(RemoteAccessTest, SignInWithoutAConflictProbesNoSession) {
@@ -620,6 +756,31 @@ TEST_F(RemoteAccessTest, WithdrawnAccessEndsSessionsAfterTakeover) {
   request.mutable_delete_endpoint()->set_name("prod");
   ASSERT_EQ(get_outcome(request), "ok");
   EXPECT_THAT(list_leases(), IsEmpty());
+}
+
+TEST_F(RemoteAccessTest, DeletionOfALargeEndpointClosesItsSessionsInSeveralTasks) {
+  constexpr int user_count = 40;
+  constexpr std::size_t session_count = user_count * 32;
+  ASSERT_EQ(create_endpoint({"10.8.0.0/15"}), "ok");
+  std::vector<proto::AdminRequest> sign_ins;
+  for (int number = 0; number < user_count; ++number) {
+    const std::string user = fmt::format("user-{}", number);
+    ASSERT_EQ(create_user(user), "ok");
+    while (sign_ins.size() < 32U * (number + 1)) sign_ins.push_back(make_sign_in(user));
+  }
+  ASSERT_EQ(count_successes(run_requests(sign_ins)), session_count);
+  proto::AdminRequest deletion = assign_request_id({});
+  deletion.mutable_delete_endpoint()->set_tenant("acme");
+  deletion.mutable_delete_endpoint()->set_name("prod");
+
+  control_plane.get_controller(0).service->handle_request(deletion);
+  loop.run_for(1s);
+
+  EXPECT_THAT(list_leases(), SizeIs(session_count - 1024));
+  EXPECT_THAT(state.endpoints.get_entries(), SizeIs(1));
+  EXPECT_EQ(get_outcome(deletion), "ok");
+  EXPECT_THAT(list_leases(), IsEmpty());
+  EXPECT_THAT(state.endpoints.get_entries(), IsEmpty());
 }
 
 TEST_F(RemoteAccessTest, EndsOnlySessionsWithoutIkeSaAlsoAcrossATakeover) {

@@ -87,49 +87,77 @@ ResourceModel::ResourceModel(const ModelContext& context, const PoolOptions& opt
       remote_access_(state_, catalog_, std::bind_front(&ResourceModel::close_session, this)) {}
 
 std::vector<IncrementalJob::Phase> ResourceModel::list_load_phases(const std::string& tenant) {
-  const auto load_token = [this](const auto& record) { tokens_.load_token(record); };
-  const auto load_tenant = [this](const auto& record) {
-    catalog_.load_tenant(record);
-    credentials_.set_tenant(record);
+  const auto load = [this](const auto& record) { load_record(record); };
+  if (tenant.empty()) {
+    std::vector<IncrementalJob::Phase> phases{
+        make_table_scan(state_.tokens, load),   make_table_scan(state_.tenants, load),
+        make_table_scan(state_.networks, load), make_table_scan(state_.endpoints, load),
+        make_table_scan(state_.users, load),    make_table_scan(state_.tunnels, load)};
+    absl::c_move(list_final_load_phases(), std::back_inserter(phases));
+    return phases;
+  }
+
+  if (const proto::TenantRecord* record = state_.tenants.find_record(tenant)) load(*record);
+  const auto scan_entries = [&](const auto& table) {
+    return make_tenant_scan(table.get_entries(), tenant,
+                            [=](const auto& entry) { load(entry.record); });
   };
-  const auto load_network = [this](const auto& record) { catalog_.load_network(record); };
-  const auto load_endpoint = [this](const auto& record) { remote_access_.load_endpoint(record); };
-  const auto load_user = [this](const auto& record) { remote_access_.load_user(record); };
-  const auto load_tunnel = [this](const auto& record) {
-    catalog_.load_tunnel(record);
-    if (!record.is_deleted()) credentials_.set_tunnel(record);
-    remote_access_.add_session(record);
-    callbacks_.on_tunnel_load(record);
+  const auto scan_names = [&](const auto& keys_by_name, const auto& table) {
+    return make_tenant_scan(keys_by_name, tenant,
+                            [=, &table](std::uint32_t key) { load(*table.find_record(key)); });
   };
-  const auto load_shared_commitment = [this](const auto& record) {
+  return {
+      scan_entries(state_.tokens),
+      make_tenant_scan(state_.get_networks_by_name(), tenant,
+                       [this](Vni vni) { load_record(state_.find_edited_network(vni)->record); }),
+      scan_names(state_.get_endpoints_by_name(), state_.endpoints), scan_entries(state_.users),
+      scan_names(state_.get_tunnels_by_name(), state_.tunnels)};
+}
+
+std::vector<IncrementalJob::Phase> ResourceModel::list_final_load_phases() {
+  const auto load_shared_commitment = [this](const proto::TenantRecord& record) {
     callbacks_.set_shared_commitment(record.name(), catalog_.get_shared_commitment(record.name()));
   };
-  if (tenant.empty()) {
-    return {
-        make_table_scan(state_.tokens, load_token),
-        make_table_scan(state_.tenants, load_tenant),
-        make_table_scan(state_.networks, load_network),
-        make_table_scan(state_.endpoints, load_endpoint),
-        make_table_scan(state_.users, load_user),
-        make_table_scan(state_.tunnels, load_tunnel),
-        make_table_scan(state_.tenants, load_shared_commitment),
-        make_table_scan(state_.tunnels, std::bind_front(&ResourceModel::mark_shared_psk, this))};
+  return {make_table_scan(state_.tenants, load_shared_commitment), [this] {
+            mark_shared_psks();
+            merge_stored_route_edits();
+            return false;
+          }};
+}
+
+void ResourceModel::load_record(const proto::TenantRecord& tenant) {
+  catalog_.load_tenant(tenant);
+  credentials_.set_tenant(tenant);
+}
+
+void ResourceModel::load_record(const proto::TunnelRecord& tunnel) {
+  catalog_.load_tunnel(tunnel);
+  if (!tunnel.is_deleted()) credentials_.set_tunnel(tunnel);
+  remote_access_.add_session(tunnel);
+  callbacks_.on_tunnel_load(tunnel);
+}
+
+void ResourceModel::unload_record(const proto::TenantRecord& tenant) {
+  catalog_.unload_tenant(tenant.name());
+  credentials_.remove_tenant(tenant.name());
+}
+
+void ResourceModel::unload_record(const proto::TunnelRecord& tunnel) {
+  if (!tunnel.is_deleted()) {
+    callbacks_.release_capacity(tunnel.index());
+    credentials_.remove_tunnel({tunnel.tenant(), tunnel.name()});
   }
-  if (const proto::TenantRecord* record = state_.tenants.find_record(tenant)) load_tenant(*record);
-  const auto scan_entries = [&](const auto& table, auto load_record) {
-    return make_tenant_scan(table.get_entries(), tenant,
-                            [=](const auto& entry) { load_record(entry.record); });
-  };
-  const auto scan_names = [&](const auto& keys_by_name, const auto& table, auto load_record) {
-    return make_tenant_scan(keys_by_name, tenant, [=, &table](std::uint32_t key) {
-      load_record(*table.find_record(key));
-    });
-  };
-  return {scan_entries(state_.tokens, load_token),
-          scan_names(state_.get_networks_by_name(), state_.networks, load_network),
-          scan_names(state_.get_endpoints_by_name(), state_.endpoints, load_endpoint),
-          scan_entries(state_.users, load_user),
-          scan_names(state_.get_tunnels_by_name(), state_.tunnels, load_tunnel)};
+  remote_access_.unload_session(tunnel);
+  catalog_.unload_tunnel(tunnel);
+}
+
+// Each is a copy, because unloading frees the original.
+bool ResourceModel::unload_any_record() {
+  if (const proto::TunnelRecord* tunnel = catalog_.find_first_tunnel()) {
+    unload_record(proto::TunnelRecord(*tunnel));
+    return true;
+  }
+  return remote_access_.unload_first_user();
 }
 
 Expected<Change> ResourceModel::execute_request(const proto::AdminRequest& request) {
@@ -158,7 +186,7 @@ Expected<Change> ResourceModel::dispatch_request(const proto::AdminRequest& requ
     case proto::AdminRequest::kUpdateNetwork:
       return update_network(request.update_network());
     case proto::AdminRequest::kChangeRoutes:
-      return change_routes(request.change_routes());
+      return change_routes(request.change_routes(), /*may_defer=*/false);
     case proto::AdminRequest::kDeleteNetwork:
       RETURN_IF_ERROR(
           remote_access_.check_network_unused(to_qualified_name(request.delete_network())));
@@ -172,12 +200,18 @@ Expected<Change> ResourceModel::dispatch_request(const proto::AdminRequest& requ
       RETURN_IF_ERROR(check_tunnel_deletion(request));
       return delete_tunnel(to_qualified_name(request.delete_tunnel()));
     case proto::AdminRequest::kCreateEndpoint:
-      return remote_access_.create_endpoint(request.create_endpoint());
+      return update_network_service(
+          {request.create_endpoint().tenant(), request.create_endpoint().name()},
+          remote_access_.create_endpoint(request.create_endpoint()));
     case proto::AdminRequest::kUpdateEndpoint:
-      return remote_access_.update_endpoint(request.update_endpoint());
+      return update_network_service({request.update_endpoint().endpoint().tenant(),
+                                     request.update_endpoint().endpoint().name()},
+                                    remote_access_.update_endpoint(request.update_endpoint()));
     case proto::AdminRequest::kDeleteEndpoint:
       RETURN_IF_ERROR(check_endpoint_deletion(request));
-      return remote_access_.delete_endpoint(to_qualified_name(request.delete_endpoint()));
+      return update_network_service(
+          to_qualified_name(request.delete_endpoint()),
+          remote_access_.delete_endpoint(to_qualified_name(request.delete_endpoint())));
     case proto::AdminRequest::kCreateUser:
       return remote_access_.create_user(request.create_user());
     case proto::AdminRequest::kUpdateUser:
@@ -204,6 +238,25 @@ Expected<Change> ResourceModel::dispatch_request(const proto::AdminRequest& requ
 
 void ResourceModel::close_session(const QualifiedName& name) {
   if (auto deletion = delete_tunnel(name)) callbacks_.on_implied_change(std::move(*deletion));
+}
+
+void ResourceModel::close_disconnected_session(const QualifiedName& name) {
+  Expected<Change> deletion = delete_tunnel(name);
+  if (!deletion) return;
+  deletion->kind = ChangeKind::creation;
+  callbacks_.on_implied_change(std::move(*deletion));
+}
+
+bool ResourceModel::close_endpoint_sessions(const proto::AdminRequest& deletion,
+                                            std::size_t max_count) {
+  if (!check_endpoint_deletion(deletion)) return false;
+  const Vni vni =
+      (*remote_access_.find_endpoint_to_delete(to_qualified_name(deletion.delete_endpoint())))
+          ->vni();
+  const std::vector<QualifiedName> names = catalog_.list_sessions(vni, max_count + 1);
+  for (std::size_t index = 0; index < std::min(names.size(), max_count); ++index)
+    close_session(names[index]);
+  return names.size() > max_count;
 }
 
 Expected<Change> ResourceModel::create_tenant(const proto::TenantRecord& tenant) {
@@ -236,15 +289,27 @@ Expected<Change> ResourceModel::delete_tenant(const std::string& name) {
   return change;
 }
 
-void ResourceModel::mark_shared_psk(const proto::TunnelRecord& stored_tunnel) {
-  if (stored_tunnel.is_deleted() || stored_tunnel.has_shared_psk() ||
-      !credentials_.is_shared({stored_tunnel.tenant(), stored_tunnel.name()})) {
-    return;
+void ResourceModel::mark_shared_psks() {
+  for (const QualifiedName& name : credentials_.list_shared_tunnels()) {
+    proto::TunnelRecord tunnel = catalog_.get_tunnel(name);
+    if (tunnel.has_shared_psk()) continue;
+    tunnel.set_has_shared_psk(true);
+    callbacks_.on_implied_change(catalog_.update_tunnel(tunnel));
   }
-  // In a dry run, stored_tunnel may be newer than the tunnel that was loaded.
-  proto::TunnelRecord tunnel = catalog_.get_tunnel({stored_tunnel.tenant(), stored_tunnel.name()});
-  tunnel.set_has_shared_psk(true);
-  callbacks_.on_implied_change(catalog_.update_tunnel(tunnel));
+}
+
+// The model's next edits would replace those of an earlier scheduler.
+void ResourceModel::merge_stored_route_edits() {
+  for (const auto& [vni, entry] : state_.route_edits.get_entries()) {
+    Change change;
+    state_.route_edits.add_delete(change.transaction, vni);
+    const Stored<proto::NetworkRecord>* network = state_.find_edited_network(vni);
+    if (network != nullptr && network->record.uid() == entry.record.network_uid()) {
+      catalog_.load_network(network->record);
+      state_.networks.add_put(change.transaction, vni, network->record);
+    }
+    callbacks_.on_implied_change(std::move(change));
+  }
 }
 
 Expected<proto::AssignmentRecord> ResourceModel::reserve_capacity(
@@ -284,10 +349,52 @@ Expected<Change> ResourceModel::update_network(const proto::UpdateNetworkRequest
   });
 }
 
-Expected<Change> ResourceModel::change_routes(const proto::ChangeRoutesRequest& request) {
-  ASSIGN_OR_RETURN(const Vni vni, catalog_.find_vni(to_qualified_name(request.network())));
-  ASSIGN_OR_RETURN(const auto update, plan_route_change(catalog_.get_network(vni), request));
-  return update_network(update);
+std::optional<Change> ResourceModel::release_service_address(const QualifiedName& name) {
+  Change change = update_network_service(name, Change(), /*may_retain=*/false).value();
+  if (change.transaction.writes.empty()) return std::nullopt;
+  return change;
+}
+
+Expected<Change> ResourceModel::update_network_service(const QualifiedName& name,
+                                                       Expected<Change> endpoint_change,
+                                                       bool may_retain) {
+  const Expected<Vni> vni = catalog_.find_vni(name);
+  if (!endpoint_change || !vni) return endpoint_change;
+  proto::UpdateNetworkRequest update;
+  update.add_paths("service_address");
+  update.add_paths("service_peers");
+  proto::NetworkRecord& values = *update.mutable_network();
+  values.set_tenant(name.tenant);
+  values.set_name(name.name);
+  const proto::NetworkRecord& network = catalog_.get_network(*vni);
+  if (const auto endpoint = remote_access_.find_endpoint(name)) {
+    may_retain &= (*endpoint)->radius_servers().empty() &&
+                  absl::c_any_of((*endpoint)->address_pools(), [&](const proto::IpPrefix& pool) {
+                    return pool.address() == network.service_address() && pool.length() <= 30;
+                  });
+    values.set_service_address((*endpoint)->service_address());
+    for (const proto::Endpoint& server : (*endpoint)->radius_servers()) {
+      values.add_service_peers(server.address());
+    }
+  }
+  if (may_retain || (network.service_address() == values.service_address() &&
+                     absl::c_equal(network.service_peers(), values.service_peers()))) {
+    return endpoint_change;
+  }
+  // It cannot fail, because no rule concerns these fields.
+  Change change = update_network(update).value();
+  absl::c_move(change.transaction.writes, std::back_inserter(endpoint_change->transaction.writes));
+  return endpoint_change;
+}
+
+Expected<Change> ResourceModel::change_routes(const proto::ChangeRoutesRequest& request,
+                                              bool may_defer) {
+  proto::NetworkRecord additions;
+  additions.set_tenant(request.network().tenant());
+  additions.set_name(request.network().name());
+  *additions.mutable_routes() = request.added_routes();
+  RETURN_IF_ERROR(remote_access_.check_outside_pools(additions));
+  return catalog_.change_routes(request, may_defer);
 }
 
 Expected<Change> ResourceModel::create_tunnel(const proto::CreateTunnelRequest& request) {
@@ -307,6 +414,12 @@ Expected<Change> ResourceModel::update_tunnel(const proto::UpdateTunnelRequest& 
   if (tunnel.has_remote_session()) {
     return make_error(ErrorCode::failed_precondition, "session '{}' cannot be changed",
                       tunnel.name());
+  }
+  // These succeed even in a pool that has lost capacity.
+  if (!request.paths().empty() && absl::c_all_of(request.paths(), [](const std::string& path) {
+        return path == "is_disabled" || path == "reset_count" || path == "description";
+      })) {
+    return catalog_.update_tunnel(tunnel);
   }
   RETURN_IF_ERROR(remote_access_.check_outside_pools(tunnel));
   RETURN_IF_ERROR(peer_address_filter_.check_tunnel(request.tunnel()));
@@ -379,9 +492,12 @@ Expected<Change> ResourceModel::update_session(const proto::TunnelRecord& sessio
   const absl::Cleanup settlement = [this] { settle_shared_commitments(); };
   proto::TunnelRecord previous = catalog_.get_tunnel({session.tenant(), session.name()});
   *previous.mutable_remote_session() = session.remote_session();
+  previous.set_reauth_lifetime_seconds(session.reauth_lifetime_seconds());
   // A session with unchanged settings continues even in a pool that has lost capacity.
   if (google::protobuf::util::MessageDifferencer::Equivalent(previous, session)) {
-    return catalog_.update_tunnel(session);
+    Change change = catalog_.update_tunnel(session);
+    change.kind = ChangeKind::creation;  // It releases nothing.
+    return change;
   }
   RETURN_IF_ERROR(catalog_.check_replacement(session));
   ASSIGN_OR_RETURN(Change change, admit_tunnel_update(session));

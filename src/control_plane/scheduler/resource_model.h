@@ -41,11 +41,38 @@ class ResourceModel {
 
   // These must have run before any other call. They load every tenant if tenant is empty.
   [[nodiscard]] std::vector<IncrementalJob::Phase> list_load_phases(const std::string& tenant);
+  // Instead, the caller may load each record of the mirror, and then run these phases.
+  [[nodiscard]] std::vector<IncrementalJob::Phase> list_final_load_phases();
+  void load_record(const proto::TokenRecord& token) { tokens_.load_token(token); }
+  void load_record(const proto::TenantRecord& tenant);
+  void load_record(const proto::NetworkRecord& network) { catalog_.load_network(network); }
+  void load_record(const proto::RemoteEndpointRecord& endpoint) {
+    remote_access_.load_endpoint(endpoint);
+  }
+  void load_record(const proto::UserRecord& user) { remote_access_.load_user(user); }
+  void load_record(const proto::TunnelRecord& tunnel);
+  // Each undoes load_record() of the same record, whatever else is loaded.
+  void unload_record(const proto::TokenRecord& token) { tokens_.unload_token(token); }
+  void unload_record(const proto::TenantRecord& tenant);
+  void unload_record(const proto::NetworkRecord& network) { catalog_.unload_network(network); }
+  void unload_record(const proto::RemoteEndpointRecord& endpoint) {
+    remote_access_.unload_endpoint(endpoint);
+  }
+  void unload_record(const proto::UserRecord& user) { remote_access_.unload_user(user); }
+  void unload_record(const proto::TunnelRecord& tunnel);
+  // Unloads a tunnel or else a user. Returns false if there is none.
+  bool unload_any_record();
 
   // A request that fails changes nothing.
   [[nodiscard]] Expected<Change> execute_request(const proto::AdminRequest& request);
   // Does nothing if the session has ended.
   void close_session(const QualifiedName& name);
+  // The same for one that any scheduler would close, so no later change needs to wait for it.
+  void close_disconnected_session(const QualifiedName& name);
+  // Closes at most max_count sessions of the endpoint that deletion may delete. Returns whether it
+  // has others.
+  [[nodiscard]] bool close_endpoint_sessions(const proto::AdminRequest& deletion,
+                                             std::size_t max_count);
 
   // Takes the admitted tunnel of a session, and returns the writes that must accompany it.
   using SessionStarter = absl::FunctionRef<Expected<Transaction>(const proto::TunnelRecord&,
@@ -53,6 +80,17 @@ class ResourceModel {
   [[nodiscard]] Expected<Change> create_session(const proto::CreateTunnelRequest& request,
                                                 SessionStarter start_session);
   [[nodiscard]] Expected<Change> update_session(const proto::TunnelRecord& session);
+
+  // See Catalog::change_routes() and Catalog::merge_route_edits().
+  [[nodiscard]] Expected<Change> change_routes(const proto::ChangeRoutesRequest& request,
+                                               bool may_defer);
+  [[nodiscard]] std::optional<Change> merge_route_edits(Vni vni) {
+    return catalog_.merge_route_edits(vni);
+  }
+
+  // Clears the service address that the network name has kept since its endpoint lost its
+  // radius_servers. Returns nullopt if it has none.
+  [[nodiscard]] std::optional<Change> release_service_address(const QualifiedName& name);
 
   [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
   [[nodiscard]] const RemoteAccessCatalog& get_remote_access() const { return remote_access_; }
@@ -67,7 +105,12 @@ class ResourceModel {
   [[nodiscard]] Expected<void> reserve_frontend_group(const proto::NetworkRecord& network);
   [[nodiscard]] Expected<Change> dispatch_request(const proto::AdminRequest& request);
   [[nodiscard]] Expected<Change> update_network(const proto::UpdateNetworkRequest& request);
-  [[nodiscard]] Expected<Change> change_routes(const proto::ChangeRoutesRequest& request);
+  // Adds the write that copies the endpoint's service address and peers to its network. With
+  // may_retain, the network keeps them if the endpoint has none, unless a client could lease that
+  // address.
+  [[nodiscard]] Expected<Change> update_network_service(const QualifiedName& name,
+                                                        Expected<Change> endpoint_change,
+                                                        bool may_retain = true);
   [[nodiscard]] Expected<Change> create_tunnel(const proto::CreateTunnelRequest& request);
   [[nodiscard]] Expected<Change> update_tunnel(const proto::UpdateTunnelRequest& request);
   // Each checks the deletion_scope of request.
@@ -79,7 +122,8 @@ class ResourceModel {
   [[nodiscard]] Expected<Change> update_tenant(const proto::UpdateTenantRequest& request);
   [[nodiscard]] Expected<Change> delete_tenant(const std::string& name);
   // Stores has_shared_psk, which outlasts the change or deletion of the other tunnel.
-  void mark_shared_psk(const proto::TunnelRecord& stored_tunnel);
+  void mark_shared_psks();
+  void merge_stored_route_edits();
 
   const ClusterState& state_;
   Callbacks callbacks_;

@@ -107,20 +107,22 @@ Expected<void> check_vni_releasable(const ClusterState& state,
 
 RetiredVnis::RetiredVnis(EventLoop& loop, const ClusterState& state, CommitQueue& commits)
     : state_(state), commits_(commits), release_timer_(loop) {
+  vni_subscription_ = state.retired_vnis.add_listener(
+      [this](Vni vni, const auto*... /*entries*/) { unconfirmed_members_.erase(vni); });
+  release_timer_.start_periodic(release_interval, [this] { release_vnis(); });
+}
+
+void RetiredVnis::count_deleted_tunnels() {
   const auto count_tunnel = [this](const Stored<proto::TunnelRecord>* tunnel, int delta) {
     if (tunnel == nullptr || !tunnel->record.is_deleted()) return;
     const Vni vni = tunnel->record.vni();
     if ((deleted_tunnel_counts_[vni] += delta) == 0) deleted_tunnel_counts_.erase(vni);
   };
-  subscriptions_ = {
-      state.tunnels.watch_entries(
-          [count_tunnel](TunnelIndex /*index*/, const auto* previous, const auto* current) {
-            count_tunnel(current, 1);
-            count_tunnel(previous, -1);
-          }),
-      state.retired_vnis.add_listener(
-          [this](Vni vni, const auto*... /*entries*/) { unconfirmed_members_.erase(vni); })};
-  release_timer_.start_periodic(release_interval, [this] { release_vnis(); });
+  tunnel_subscription_ = state_.tunnels.watch_entries(
+      [count_tunnel](TunnelIndex /*index*/, const auto* previous, const auto* current) {
+        count_tunnel(current, 1);
+        count_tunnel(previous, -1);
+      });
 }
 
 void RetiredVnis::retire_vni(Vni vni, const std::string& tenant, Change& deletion) const {
@@ -177,6 +179,7 @@ void RetiredVnis::release_vnis() {
   }
   const auto& entries = table.get_entries();
   if (entries.empty()) return;
+  if (!tunnel_subscription_) count_deleted_tunnels();
   const std::set<std::string> absent_members = list_absent_members(state_);
   auto entry = entries.upper_bound(last_checked_vni_);
   for (std::size_t count = std::min(entries.size(), max_pass_vni_count); count > 0; --count) {

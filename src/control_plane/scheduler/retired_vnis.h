@@ -31,6 +31,7 @@ class RetiredVnis {
                            const proto::SteeringSubscription& subscription);
 
  private:
+  void count_deleted_tunnels();
   void release_vnis();
   // revision is that of the record of vni, and members has those that are absent.
   void release_if_confirmed(Vni vni, Revision revision, std::set<std::string> members);
@@ -41,7 +42,9 @@ class RetiredVnis {
   absl::flat_hash_map<IncarnationId, Revision> table_revisions_;
   std::map<Vni, std::set<std::string>> unconfirmed_members_;  // Each set only shrinks.
   Vni last_checked_vni_ = 0;
-  std::vector<Subscription> subscriptions_;
+  Subscription
+      tunnel_subscription_;  // From the first retired VNI on, because it scans the tunnels.
+  Subscription vni_subscription_;
   Timer release_timer_;
 };
 

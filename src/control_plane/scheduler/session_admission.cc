@@ -13,6 +13,8 @@ namespace {
 
 // The sign-ins that start in one such interval share a sample of their endpoint's sessions.
 constexpr Duration sample_interval = 1s;
+// Bounds one task, because every session may end at once.
+constexpr int max_task_closing_count = 256;
 
 proto::IpPrefix to_lease(const IpAddress& address) {
   return to_proto(IpPrefix{address, static_cast<std::uint8_t>(address.get_bit_count())});
@@ -77,7 +79,7 @@ std::optional<Expected<Change>> SessionAdmission::poll_outcome(
   });
   ProbeResult result = probe_sessions(request, vni, conflicts, is_at_limit || is_pool_exhausted);
   if (result.client_session != nullptr) {
-    return renew_session(request, endpoint, *result.client_session);
+    return renew_session(request, *access, *result.client_session);
   }
   if (result.is_pending) return std::nullopt;
   if (is_at_limit) {
@@ -90,12 +92,12 @@ std::optional<Expected<Change>> SessionAdmission::poll_outcome(
     return std::nullopt;
   }
 
-  Expected<Change> change = create_session(request, endpoint, selection.addresses);
+  Expected<Change> change = create_session(request, *access, selection.addresses);
   if (change && request.is_initial_contact()) probe_restarted_clients(request, *access);
   if (change || selection.addresses.empty() || !is_shortage(change.error())) return change;
   result = probe_sessions(request, vni, access->sessions, /*is_displacing=*/true);
   if (result.client_session != nullptr) {
-    return renew_session(request, endpoint, *result.client_session);
+    return renew_session(request, *access, *result.client_session);
   }
   if (result.is_pending || (change.error().code == ErrorCode::quota_exceeded &&
                             !probe_pools(request, endpoint, selection.addresses))) {
@@ -182,16 +184,17 @@ void SessionAdmission::probe_restarted_clients(const proto::OpenSessionRequest& 
 }
 
 Expected<Change> SessionAdmission::create_session(const proto::OpenSessionRequest& request,
-                                                  const proto::RemoteEndpointRecord& endpoint,
+                                                  const Access& access,
                                                   std::span<const IpAddress> addresses) {
   if (addresses.empty()) return make_exhaustion_error();
+  const proto::RemoteEndpointRecord& endpoint = access.endpoint;
   proto::CreateTunnelRequest creation;
   creation.set_network(endpoint.name());
-  proto::TunnelRecord& tunnel = *creation.mutable_tunnel() = endpoint.tunnel_template();
+  proto::TunnelRecord& tunnel = *creation.mutable_tunnel() =
+      make_session_tunnel(endpoint, access.session);
   tunnel.set_uid(request.session().sign_in_id());
   tunnel.set_tenant(request.tenant());
   tunnel.set_name(fmt::format("session-{:016x}", tunnel.uid()));
-  *tunnel.mutable_remote_session() = request.session();
   for (const IpAddress& address : addresses) *tunnel.add_remote_prefixes() = to_lease(address);
   return model_.create_session(creation, [&](const auto& record, const auto& assignment) {
     // The acceptor stores the first placement with this epoch.
@@ -206,11 +209,14 @@ Expected<Change> SessionAdmission::create_session(const proto::OpenSessionReques
 // The session keeps its name, its traffic and each lease that is still in a pool. Its shard adds
 // the new IKE SA once the controller of the sign-in has found the sign_in_id.
 Expected<Change> SessionAdmission::renew_session(const proto::OpenSessionRequest& request,
-                                                 const proto::RemoteEndpointRecord& endpoint,
+                                                 const Access& access,
                                                  const proto::TunnelRecord& session) {
-  proto::TunnelRecord renewal = apply_tunnel_template(session, endpoint);
-  renewal.mutable_remote_session()->set_sign_in_id(request.session().sign_in_id());
-  renewal.mutable_remote_session()->set_uses_password(request.session().uses_password());
+  const proto::RemoteEndpointRecord& endpoint = access.endpoint;
+  proto::TunnelRecord renewal = session;
+  *renewal.mutable_remote_session() = access.session;
+  renewal.mutable_remote_session()->set_start_unix_milliseconds(
+      session.remote_session().start_unix_milliseconds());
+  renewal = apply_tunnel_template(renewal, endpoint);
   const proto::PlacementRecord* placement = context_.state.placements.find_record(session.index());
   *renewal.mutable_remote_session()->mutable_child_origin() =
       child_origins_.select_origin(request, placement != nullptr ? placement->lineage() : 0);
@@ -231,15 +237,17 @@ Expected<Change> SessionAdmission::renew_session(const proto::OpenSessionRequest
   return model_.update_session(renewal);
 }
 
-void SessionAdmission::review_session(TunnelIndex index) {
-  if (!is_disconnected(index)) return;
-  disconnected_sessions_.insert(index);
-  if (!is_paused_) schedule_closing();
+void SessionAdmission::start_closing() {
+  is_closing_ = true;
+  review_job_.start_phases(
+      {make_table_scan(context_.state.tunnels,
+                       [this](const auto& tunnel) { review_session(tunnel.index()); })},
+      [] {});
 }
 
-void SessionAdmission::set_paused(bool is_paused) {
-  is_paused_ = is_paused;
-  if (is_paused) return closing_timer_.cancel();
+void SessionAdmission::review_session(TunnelIndex index) {
+  if (!is_closing_ || !is_disconnected(index)) return;
+  disconnected_sessions_.insert(index);
   schedule_closing();
 }
 
@@ -253,14 +261,19 @@ bool SessionAdmission::is_disconnected(TunnelIndex index) const {
 
 // The other listeners of the mirror run first, so that the model is complete.
 void SessionAdmission::schedule_closing() {
-  if (closing_timer_.is_pending()) return;
-  closing_timer_.start_once(0s, [this] {
-    for (const TunnelIndex index : std::exchange(disconnected_sessions_, {})) {
-      if (!is_disconnected(index)) continue;
-      const proto::TunnelRecord& tunnel = *context_.state.tunnels.find_record(index);
-      model_.close_session({tunnel.tenant(), tunnel.name()});
-    }
-  });
+  if (closing_timer_.is_pending() || disconnected_sessions_.empty()) return;
+  closing_timer_.start_once(0s, [this] { close_sessions(); });
+}
+
+void SessionAdmission::close_sessions() {
+  for (int count = 0; count < max_task_closing_count && !disconnected_sessions_.empty(); ++count) {
+    const TunnelIndex index =
+        disconnected_sessions_.extract(disconnected_sessions_.begin()).value();
+    if (!is_disconnected(index)) continue;
+    const proto::TunnelRecord& tunnel = *context_.state.tunnels.find_record(index);
+    model_.close_disconnected_session({tunnel.tenant(), tunnel.name()});
+  }
+  schedule_closing();
 }
 
 }  // namespace ipsecgw

@@ -30,11 +30,8 @@ class SessionAdmission {
     prober_.handle_answer(answer);
   }
 
-  // Closes the session with that index if it is disconnected. Call it for each tunnel that was
-  // stored before this object existed.
-  void review_session(TunnelIndex index);
-  // The model is not changed while this object is paused, as it is at first.
-  void set_paused(bool is_paused);
+  // Call it once the model is loaded. From then on, it closes each session that is disconnected.
+  void start_closing();
 
  private:
   using Access = RemoteAccessCatalog::Access;
@@ -63,13 +60,15 @@ class SessionAdmission {
   void probe_restarted_clients(const proto::OpenSessionRequest& request, const Access& access);
 
   [[nodiscard]] Expected<Change> create_session(const proto::OpenSessionRequest& request,
-                                                const proto::RemoteEndpointRecord& endpoint,
+                                                const Access& access,
                                                 std::span<const IpAddress> addresses);
   [[nodiscard]] Expected<Change> renew_session(const proto::OpenSessionRequest& request,
-                                               const proto::RemoteEndpointRecord& endpoint,
+                                               const Access& access,
                                                const proto::TunnelRecord& session);
   [[nodiscard]] bool is_disconnected(TunnelIndex index) const;
+  void review_session(TunnelIndex index);
   void schedule_closing();
+  void close_sessions();
 
   ControllerContext& context_;
   ResourceModel& model_;
@@ -77,9 +76,10 @@ class SessionAdmission {
   SignInAcceptor accept_sign_in_;
   ChildOriginSelector child_origins_{context_};
   SessionProber prober_{context_};
-  bool is_paused_ = true;
+  bool is_closing_ = false;
   std::set<TunnelIndex> disconnected_sessions_;
   Timer closing_timer_{context_.loop};
+  IncrementalJob review_job_{context_.loop};
   Subscription subscription_;
 };
 

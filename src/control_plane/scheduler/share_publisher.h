@@ -21,7 +21,6 @@ class SharePublisher {
   // Runs in later tasks, and updates each TunnelReservation::share. One that is running is followed
   // by another, which does not call on_completion.
   void start_division(Task on_completion);
-  void cancel_division() { job_.cancel(); }
 
  private:
   // One tenant's tunnels on one worker.

@@ -10,6 +10,13 @@ namespace ipsecgw {
 namespace {
 
 constexpr Duration closing_check_interval = 10s;
+// A node is not drained until every chunk has its reports, so that pass runs this much faster.
+constexpr std::int64_t urgent_write_factor = 8;
+constexpr Duration urgency_duration = 2s;
+// Of all owners together. With ReportLog::scheduler_response_size, that is 1.6 MB/s.
+constexpr Duration backlog_request_interval = 10ms;
+// No reports are requested while writes have failed or waited for this long.
+constexpr Duration write_timeout = 3s;
 constexpr std::uint64_t max_report_number = std::numeric_limits<std::uint64_t>::max();
 
 }  // namespace
@@ -29,14 +36,25 @@ TrafficCollector::TrafficCollector(ControllerContext& context, Lease lease,
 
 void TrafficCollector::handle_load(const IncarnationId& node, const proto::NodeLoad& load) {
   if (!load.has_unstored_traffic()) return;
-  handle_offer(to_owner_id(load.owner()), {node, max_report_number, context_.loop.get_time()});
+  const OwnerId owner = to_owner_id(load.owner());
+  if (is_draining(owner) && !context_.state.is_owner_referenced(owner))
+    urgency_end_time_ = context_.loop.get_time() + urgency_duration;
+  handle_offer(owner, {node, max_report_number, context_.loop.get_time()});
+}
+
+bool TrafficCollector::is_draining(const OwnerId& owner) const {
+  const proto::NodeRecord* record = context_.state.nodes.find_record(owner);
+  return record != nullptr && context_.state.is_node_draining(record->node().name());
 }
 
 void TrafficCollector::handle_response(const Member& sender,
                                        const proto::TrafficResponse& response) {
   if (response.has_clocks()) usage_clock_.handle_reading(sender.incarnation, response.clocks());
   if (response.is_copy()) return;
-  if (!response.reports().empty()) return add_reports(response);
+  if (!response.reports().empty()) {
+    add_reports(response);
+    return queue_backlog(sender.incarnation, response);
+  }
   const bool is_controller = sender.role == Role::controller;
   if (is_controller) {
     const WallTime first_time(response.first_unix_milliseconds() * 1ms);
@@ -48,11 +66,11 @@ void TrafficCollector::handle_response(const Member& sender,
 }
 
 void TrafficCollector::handle_offer(const OwnerId& owner, const Offer& offer) {
-  proto::ControlMessage message;
-  proto::TrafficRequest& request = *message.mutable_traffic_request();
-  *request.mutable_owner() = to_proto(owner);
   if (!counted_owners_.is_counted(owner)) {
     // Its reports might count twice, so the sender is to free them.
+    proto::ControlMessage message;
+    proto::TrafficRequest& request = *message.mutable_traffic_request();
+    *request.mutable_owner() = to_proto(owner);
     request.set_stored_number(max_report_number);
     return context_.transport.send_message(offer.sender, std::move(message));
   }
@@ -71,21 +89,58 @@ void TrafficCollector::handle_offer(const OwnerId& owner, const Offer& offer) {
       offer.last_number > source.best_offer.last_number || offer.last_number == max_report_number) {
     source.best_offer = offer;
   }
-  const bool is_best = offer.sender == source.best_offer.sender;
-  if (is_best) {
+  if (offer.sender == source.best_offer.sender) {
     if (offer.time < source.next_request_time) return;
     source.next_request_time = offer.time + request_interval;
   }
+  send_request(owner, source, offer.sender);
+}
 
+// A node merges only the reports that no scheduler has asked for. Without that, its log would reach
+// its limit within minutes of an outage, and the controllers would get no further copies.
+void TrafficCollector::send_request(const OwnerId& owner, Source& source,
+                                    const IncarnationId& recipient) {
+  if (uncommitted_write_time_ &&
+      context_.loop.get_time() >= *uncommitted_write_time_ + write_timeout)
+    return;
   const Serial first_unstored_serial = find_first_unstored_serial();
   while (!source.unstored_numbers.empty() &&
          source.unstored_numbers.front().first < first_unstored_serial) {
     source.stored_number = source.unstored_numbers.front().second;
     source.unstored_numbers.pop_front();
   }
-  request.set_received_number(is_best ? source.get_received_number() : max_report_number);
+  proto::ControlMessage message;
+  proto::TrafficRequest& request = *message.mutable_traffic_request();
+  *request.mutable_owner() = to_proto(owner);
+  request.set_received_number(recipient == source.best_offer.sender ? source.get_received_number()
+                                                                    : max_report_number);
   request.set_stored_number(source.stored_number);
-  context_.transport.send_message(offer.sender, std::move(message));
+  context_.transport.send_message(recipient, std::move(message));
+}
+
+// The rest of a truncated response is requested without the usual pause. Draining nodes go first.
+void TrafficCollector::queue_backlog(const IncarnationId& sender,
+                                     const proto::TrafficResponse& response) {
+  const OwnerId owner = to_owner_id(response.owner());
+  const auto source = sources_.find(owner);
+  const std::uint64_t number = response.reports().rbegin()->number();
+  if (source == sources_.end() || source->second.best_offer.sender != sender ||
+      source->second.get_received_number() != number || number >= response.last_number() ||
+      std::ranges::count(backlogged_owners_, owner) != 0) {
+    return;
+  }
+  backlogged_owners_.insert(
+      is_draining(owner) ? backlogged_owners_.begin() : backlogged_owners_.end(), owner);
+  if (backlog_timer_.is_pending()) return;
+  backlog_timer_.start_periodic(backlog_request_interval, [this] { request_next_backlog(); });
+}
+
+void TrafficCollector::request_next_backlog() {
+  if (backlogged_owners_.empty()) return backlog_timer_.cancel();
+  const auto source = sources_.find(backlogged_owners_.front());
+  backlogged_owners_.pop_front();
+  if (source != sources_.end())
+    send_request(source->first, source->second, source->second.best_offer.sender);
 }
 
 void TrafficCollector::add_reports(const proto::TrafficResponse& response) {
@@ -237,10 +292,10 @@ std::multimap<TrafficCollector::Serial, std::uint32_t> TrafficCollector::list_pe
 // A chunk includes every earlier write of it, so one with an unknown outcome is simply replaced.
 void TrafficCollector::write_oldest_chunks() {
   constexpr auto max_batch_size =
-      static_cast<std::size_t>(max_written_bytes_per_second * min_write_interval / 1s);
+      static_cast<std::size_t>(base_written_bytes_per_second * min_write_interval / 1s);
   const std::multimap<Serial, std::uint32_t> keys = list_pending_keys();
   is_writing_ = !keys.empty();
-  if (!is_writing_) return;
+  if (!is_writing_) return uncommitted_write_time_.reset();
   const ClusterState& state = context_.state;
   Transaction transaction = lease_.create_transaction();
   proto::UsageRecord closed_usage;
@@ -261,13 +316,18 @@ void TrafficCollector::write_oldest_chunks() {
     add_usage_record(state, transaction, get_next_usage_number(state),
                      context_.random.generate_integer<std::uint64_t>(), closed_usage);
   }
-  const auto byte_count = static_cast<std::int64_t>(get_byte_count(transaction));
-  const Duration pause =
-      std::max(min_write_interval, Duration(1s) * byte_count / max_written_bytes_per_second);
+  const auto byte_count =
+      static_cast<std::int64_t>(std::max(get_byte_count(transaction), max_batch_size));
+  const std::int64_t bytes_per_second =
+      get_written_bytes_per_second(state.tunnels.get_entries().size()) *
+      (context_.loop.get_time() < urgency_end_time_ ? urgent_write_factor : 1);
+  const Duration pause = Duration(1s) * byte_count / bytes_per_second;
+  if (!uncommitted_write_time_) uncommitted_write_time_ = context_.loop.get_time();
   context_.store.commit_transaction(
       std::move(transaction),
       scope_.bind_callback([this, written_chunks, pause](CommitOutcome outcome) {
         if (outcome == CommitOutcome::committed) {
+          uncommitted_write_time_.reset();
           for (Chunk* chunk : written_chunks) {
             chunk->first_unstored_serial = chunk->first_unwritten_serial;
             chunk->usage.release_stored_batches();

@@ -18,8 +18,13 @@ class TrafficCollector {
  public:
   // The least time between requests to a node. Each follows a load summary, so it is about 2 s.
   static constexpr Duration request_interval = 1750ms;
-  static constexpr Duration min_write_interval = 250ms;
-  static constexpr std::int64_t max_written_bytes_per_second = std::int64_t{256} << 10U;
+  static constexpr Duration min_write_interval = 250ms;  // At the base rate.
+  static constexpr std::int64_t base_written_bytes_per_second = std::int64_t{256} << 10U;
+  // Above 87,000 tunnels the rate grows with tunnel_count, so that one pass still takes about 30 s.
+  [[nodiscard]] static constexpr std::int64_t get_written_bytes_per_second(
+      std::size_t tunnel_count) {
+    return std::max(base_written_bytes_per_second, 3 * static_cast<std::int64_t>(tunnel_count));
+  }
 
   // A controller's copy is read only after the node, and any controller with a later copy, has had
   // this long to offer the reports.
@@ -63,6 +68,10 @@ class TrafficCollector {
   };
 
   void handle_offer(const OwnerId& owner, const Offer& offer);
+  void send_request(const OwnerId& owner, Source& source, const IncarnationId& recipient);
+  void queue_backlog(const IncarnationId& sender, const proto::TrafficResponse& response);
+  void request_next_backlog();
+  [[nodiscard]] bool is_draining(const OwnerId& owner) const;
   void add_reports(const proto::TrafficResponse& response);
   // If false, the chunks that lack room for report are written next.
   [[nodiscard]] bool make_room(const proto::TrafficReport& report);
@@ -84,7 +93,11 @@ class TrafficCollector {
   std::map<std::uint32_t, Chunk> chunks_;
   std::map<OwnerId, Source> sources_;
   Serial serial_ = 0;
-  bool is_writing_ = false;  // A commit or the pause after it is in progress.
+  TimePoint urgency_end_time_;  // Until then, an empty draining node waits for the writes.
+  bool is_writing_ = false;     // A commit or the pause after it is in progress.
+  std::optional<TimePoint> uncommitted_write_time_;  // Of the first since the last committed one.
+  std::deque<OwnerId> backlogged_owners_;
+  Timer backlog_timer_{context_.loop};
   Timer write_timer_;
   Timer closing_timer_;
   CallbackScope scope_;

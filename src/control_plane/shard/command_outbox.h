@@ -24,6 +24,9 @@ class CommandOutbox {
   void add_record_request(const IncarnationId& node, proto::RecordRequest request) {
     *messages_[node].mutable_tunnel_commands()->add_record_requests() = std::move(request);
   }
+  void add_host_packet(const IncarnationId& recipient, proto::HostPacket packet) {
+    *host_messages_[recipient].mutable_host_packets()->add_packets() = std::move(packet);
+  }
   void add_steering_target(const IncarnationId& frontend, const proto::TunnelTarget& target) {
     *messages_[frontend].mutable_steer_command()->add_targets() = target;
   }
@@ -37,6 +40,9 @@ class CommandOutbox {
       transport_.send_message(recipient, std::move(message));
     }
     messages_.clear();
+    for (auto& [recipient, message] : std::exchange(host_messages_, {})) {
+      transport_.send_message(recipient, std::move(message));
+    }
     acquire_byte_count_ = 0;
   }
 
@@ -50,6 +56,7 @@ class CommandOutbox {
   Transport& transport_;
   const Store& store_;
   std::map<IncarnationId, proto::ControlMessage> messages_;
+  std::map<IncarnationId, proto::ControlMessage> host_messages_;
   std::size_t acquire_byte_count_ = 0;
 };
 

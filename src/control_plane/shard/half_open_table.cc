@@ -208,7 +208,7 @@ void HalfOpenTable::remove_expired_entries() {
     const auto& [id, entry] = *next++;
     const auto* handshake = std::get_if<Handshake>(&entry.stage);
     const bool is_extended =
-        handshake != nullptr && handshake->sign_in && handshake->sign_in->is_authenticated();
+        handshake != nullptr && handshake->sign_in && !handshake->sign_in->is_refused();
     if (!is_extended || entry.expiry_time + sign_in_lifetime_extension <= current_time)
       remove_entry(id);
   }

@@ -44,7 +44,7 @@ class HalfOpenTable {
   static constexpr std::size_t max_request_size = 8'192;
   // Covers the third retransmission of IKE_AUTH by strongSwan, after 24 s.
   static constexpr Duration entry_lifetime = 30s;
-  // For an authenticated sign-in that waits for the scheduler. strongSwan gives up after 165 s.
+  // For a sign-in that has sent IKE_AUTH and is not refused. strongSwan gives up after 165 s.
   static constexpr Duration sign_in_lifetime_extension = 135s;
   // An established tunnel's key exchange waits on the pool behind at most this many handshakes.
   static constexpr std::size_t max_key_exchange_count = 32;

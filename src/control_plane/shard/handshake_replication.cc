@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "control_plane/shard/tunnel_records.h"
+#include "control_plane/store/remote_users.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -21,9 +22,10 @@ std::optional<IncarnationId> select_backup(const ClusterState& state, const Inca
   return std::nullopt;
 }
 
-// It grows with each request after IKE_SA_INIT.
+// It grows with each request after IKE_SA_INIT, and with each reply of a RADIUS server.
 std::pair<bool, std::size_t> get_progress(const ReplicatedHandshake& handshake) {
-  return {!handshake.half_open_sa.awaits_intermediate(), handshake.sign_in_requests.size()};
+  return {!handshake.half_open_sa.awaits_intermediate(),
+          handshake.sign_in_requests.size() + handshake.radius_replies.size()};
 }
 
 }  // namespace
@@ -43,7 +45,7 @@ ReplicatedHandshake ReplicatedHandshake::create(const ControllerContext& context
 }
 
 bool ReplicatedHandshake::is_origin_deposed(const ClusterState& state) const {
-  return state.shard_holders.count_shards(origin) == 0;
+  return !state.shard_holders.is_in_service(origin);
 }
 
 const proto::SaOrigin& ReplicatedHandshake::select_child_origin(const ClusterState& state,
@@ -58,6 +60,18 @@ const proto::SaOrigin& ReplicatedHandshake::select_child_origin(const ClusterSta
   return message;
 }
 
+bool ReplicatedHandshake::add_radius_reply(std::size_t round_index, const radius::Reply& reply) {
+  std::size_t total_size = reply.bytes.size();
+  for (const std::string& earlier : radius_replies) total_size += earlier.size();
+  if (round_index != radius_replies.size() || round_index + 2 != sign_in_requests.size() ||
+      total_size > max_sign_in_size) {
+    return false;
+  }
+  radius_replies.push_back(copy_to_string(reply.bytes));
+  radius_server = reply.server;
+  return true;
+}
+
 void HandshakeReplicator::send_copy(const ReplicatedHandshake& handshake, Task send_response) {
   if (!handshake.backup || handshake.origin != context_.transport.get_local_member().incarnation) {
     return send_response();
@@ -69,6 +83,10 @@ void HandshakeReplicator::send_copy(const ReplicatedHandshake& handshake, Task s
   copy.set_half_open_sa(copy_to_string(handshake.half_open_sa.serialize_state()));
   copy.set_sign_in_seed(copy_to_string(handshake.sign_in_seed));
   for (const std::string& request : handshake.sign_in_requests) copy.add_sign_in_requests(request);
+  for (const std::string& reply : handshake.radius_replies) copy.add_radius_replies(reply);
+  if (!handshake.radius_replies.empty()) {
+    *copy.mutable_radius_server() = to_proto(handshake.radius_server);
+  }
   context_.transport.send_message(*handshake.backup, std::move(message));
   pending_copies_[last_copy_id_] = {context_.loop.get_time() + acknowledgement_timeout,
                                     std::move(send_response)};
@@ -96,7 +114,9 @@ void HandshakeCopies::handle_copy(const proto::HandshakeCopy& copy) {
             .origin = origin,
             .backup = context_.transport.get_local_member().incarnation,
             .sign_in_seed = {copy.sign_in_seed().begin(), copy.sign_in_seed().end()},
-            .sign_in_requests = {copy.sign_in_requests().begin(), copy.sign_in_requests().end()}});
+            .sign_in_requests = {copy.sign_in_requests().begin(), copy.sign_in_requests().end()},
+            .radius_replies = {copy.radius_replies().begin(), copy.radius_replies().end()},
+            .radius_server = to_endpoint(copy.radius_server())});
   proto::ControlMessage acknowledgement;
   acknowledgement.mutable_shard_message()->set_acknowledged_copy_id(copy.copy_id());
   context_.transport.send_message(origin, std::move(acknowledgement));
@@ -119,16 +139,27 @@ void HandshakeCopies::remove_copy(ike::IkeSpi local_spi) {
 }
 
 void HandshakeCopies::remove_expired_copies() {
-  while (!entries_.empty() && entries_.begin()->second.expiry_time <= context_.loop.get_time()) {
-    remove_entry(entries_.begin()->first);
+  const TimePoint current_time = context_.loop.get_time();
+  for (auto next = entries_.begin();
+       next != entries_.end() && next->second.expiry_time <= current_time;) {
+    const auto& [id, entry] = *next++;
+    if (entry.radius_expiry_time <= current_time) remove_entry(id);
   }
 }
 
 void HandshakeCopies::add_copy(ReplicatedHandshake handshake) {
   const ike::IkeSpi local_spi = handshake.half_open_sa.get_local_spi();
   if (const auto id = ids_by_local_spi_.find(local_spi); id != ids_by_local_spi_.end()) {
-    ReplicatedHandshake& previous = entries_.at(id->second).handshake;
-    if (get_progress(previous) < get_progress(handshake)) previous = std::move(handshake);
+    Entry& entry = entries_.at(id->second);
+    if (get_progress(handshake) <= get_progress(entry.handshake)) return;
+    if (!handshake.radius_replies.empty()) {
+      const bool awaits_reply =
+          handshake.sign_in_requests.size() > handshake.radius_replies.size() + 1;
+      entry.radius_expiry_time =
+          context_.loop.get_time() +
+          (awaits_reply ? max_radius_timeout : ReplicatedHandshake::client_timeout);
+    }
+    entry.handshake = std::move(handshake);
     return;
   }
   const IpAddress source = handshake.half_open_sa.get_sa_init_path().remote.address;

@@ -5,20 +5,23 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "control_plane/ike/half_open_sa.h"
+#include "control_plane/radius/client.h"
 #include "control_plane/shard/handshake_sources.h"
 #include "control_plane/store/controller_context.h"
 
 namespace ipsecgw {
 
 struct ReplicatedHandshake {
-  // Of sign_in_requests together. A larger sign-in has no backup.
+  // Of sign_in_requests together, and of radius_replies. A larger sign-in has no backup.
   static constexpr std::size_t max_sign_in_size = 16 << 10;
+  // From a RADIUS server's reply to the client's next request.
+  static constexpr Duration client_timeout = 30s;
 
   // For a handshake whose IKE_SA_INIT this controller answers.
   [[nodiscard]] static ReplicatedHandshake create(const ControllerContext& context,
                                                   ike::HalfOpenSa half_open_sa);
 
-  // Whether origin holds no shard. The backup acts only then, to avoid duplicate work.
+  // Whether origin is out of service. The backup acts only then, to avoid duplicate work.
   [[nodiscard]] bool is_origin_deposed(const ClusterState& state) const;
 
   // Returns the origin of the child SA that IKE_AUTH creates. Its keys depend only on IKE_SA_INIT,
@@ -27,6 +30,9 @@ struct ReplicatedHandshake {
   [[nodiscard]] const proto::SaOrigin& select_child_origin(const ClusterState& state,
                                                            TunnelIndex tunnel_index);
 
+  // Returns false, and adds nothing, unless reply fits and answers the last of sign_in_requests.
+  [[nodiscard]] bool add_radius_reply(std::size_t round_index, const radius::Reply& reply);
+
   ike::HalfOpenSa half_open_sa;
   IncarnationId origin;  // The controller that answered IKE_SA_INIT.
   std::optional<IncarnationId> backup;
@@ -34,6 +40,9 @@ struct ReplicatedHandshake {
   Bytes sign_in_seed;
   std::vector<std::string> sign_in_requests;
   std::optional<proto::SaOrigin> child_origin;
+  // Each answers one of sign_in_requests, from the second on.
+  std::vector<std::string> radius_replies;
+  Endpoint radius_server;
 };
 
 // The origin's side.
@@ -82,6 +91,7 @@ class HandshakeCopies {
   struct Entry {
     TimePoint expiry_time;
     ReplicatedHandshake handshake;
+    TimePoint radius_expiry_time;  // A sign-in that a RADIUS server answers lasts until then.
   };
 
   void add_copy(ReplicatedHandshake handshake);

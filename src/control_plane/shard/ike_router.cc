@@ -293,6 +293,8 @@ bool IkeRouter::forward_datagram(const TunnelReference& tunnel, const proto::Ike
   if (handshake != nullptr) {
     body.set_half_open_sa(copy_to_string(handshake->half_open_sa.serialize_state()));
     *body.mutable_child_origin() = handshake->select_child_origin(context_.state, tunnel.index);
+  } else if (local_handler_(body)) {
+    return true;
   }
   return send_to_shard(std::move(body));
 }

@@ -29,6 +29,10 @@ class IkeRouter {
   void handle_datagram(const proto::IkeDatagram& datagram);
   // Never forwards the message again, so controllers that disagree on a shard cannot loop it.
   void handle_shard_message(const proto::ShardMessage& message);
+  [[nodiscard]] radius::Service& get_radius() { return sign_in_services_.radius; }
+  [[nodiscard]] std::size_t count_radius_sign_ins() const {
+    return sign_in_services_.radius.count_access_requests();
+  }
 
   [[nodiscard]] std::size_t get_half_open_count() const { return half_open_.get_entry_count(); }
   [[nodiscard]] std::size_t get_copy_count() const { return half_open_.get_copy_count(); }

@@ -1,11 +1,13 @@
 #include "control_plane/shard/inventory_auditor.h"
 
+#include "shared/common/liveness_timings.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/common/tenure.h"
 
 namespace ipsecgw {
 
-InventoryAuditor::InventoryAuditor(ControllerContext& context) : context_(context) {
+InventoryAuditor::InventoryAuditor(ControllerContext& context, Duration failure_timeout)
+    : context_(context), status_timeout_(LivenessTimings(failure_timeout).node_control_timeout) {
   const auto update_digests = [this](TunnelIndex index, const auto* previous, const auto* current) {
     for (const Stored<proto::PlacementRecord>* entry : {previous, current}) {
       if (entry == nullptr) continue;
@@ -16,7 +18,9 @@ InventoryAuditor::InventoryAuditor(ControllerContext& context) : context_(contex
     }
   };
   const auto remove_audit = [this](const OwnerId& owner, const auto*... /*entries*/) {
-    if (!context_.state.is_owner_active(owner)) audits_.erase(owner);
+    if (context_.state.is_owner_active(owner)) return;
+    audits_.erase(owner);
+    if (status_times_.erase(owner) != 0) delay_failovers_if_partitioned();
   };
   subscriptions_ = {context.state.placements.watch_entries(update_digests),
                     context.state.nodes.add_listener(remove_audit)};
@@ -30,6 +34,9 @@ void InventoryAuditor::handle_node_status(const IncarnationId& node,
   const std::uint64_t difference =
       status.tenure_digest() ^ (expected != expected_digests_.end() ? expected->second : 0);
   const TimePoint current_time = context_.loop.get_time();
+  TimePoint& status_time = status_times_.try_emplace(owner, current_time).first->second;
+  if (current_time - status_time > status_timeout_) delay_failovers_if_partitioned();
+  status_time = current_time;
   // A controller that has just started may have loaded old placements, so it does not wait.
   Audit& audit =
       audits_.try_emplace(owner, Audit{.difference = difference, .request_time = current_time})
@@ -49,6 +56,23 @@ void InventoryAuditor::handle_node_status(const IncarnationId& node,
 
 void InventoryAuditor::handle_inventory(const OwnerId& owner) {
   if (!poll_first_audit()) audited_owners_.insert(owner);
+}
+
+bool InventoryAuditor::poll_failover_permission() {
+  return poll_first_audit() &&
+         (context_.is_store_reachable || context_.loop.get_time() >= failover_start_time_);
+}
+
+// An audit could end too early, because each connection first delivers its queued statuses.
+void InventoryAuditor::delay_failovers_if_partitioned() {
+  if (context_.is_store_reachable) return;
+  const TimePoint current_time = context_.loop.get_time();
+  const auto is_unreachable = [&](const auto& entry) {
+    return current_time - entry.second > status_timeout_;
+  };
+  if (2 * std::ranges::count_if(status_times_, is_unreachable) > std::ssize(status_times_)) {
+    failover_start_time_ = current_time + first_audit_timeout;
+  }
 }
 
 bool InventoryAuditor::poll_first_audit() {

@@ -20,7 +20,7 @@ class InventoryAuditor {
   static constexpr Duration first_audit_timeout = 3s;
 
   // context must outlive this object.
-  explicit InventoryAuditor(ControllerContext& context);
+  InventoryAuditor(ControllerContext& context, Duration failure_timeout);
 
   void handle_node_status(const IncarnationId& node, const proto::NodeStatus& status);
   // Makes each node that differs repeat its inventory, of which a new shard has seen nothing.
@@ -31,8 +31,9 @@ class InventoryAuditor {
   void start_first_audit() {
     first_audit_deadline_ = context_.loop.get_time() + first_audit_timeout;
   }
-  // Returns false from then until every active owner's tenures are known, or the timeout.
-  [[nodiscard]] bool poll_first_audit();
+  // Returns false during the first audit. Without the store, also for first_audit_timeout after a
+  // status or a failure has arrived while most owners were unreachable, as when a partition ends.
+  [[nodiscard]] bool poll_failover_permission();
 
  private:
   struct Audit {
@@ -41,9 +42,17 @@ class InventoryAuditor {
     TimePoint request_time;
   };
 
+  // Returns false from start_first_audit() until every active owner's tenures are known, or the
+  // timeout.
+  [[nodiscard]] bool poll_first_audit();
+  void delay_failovers_if_partitioned();
+
   ControllerContext& context_;
+  Duration status_timeout_;
   std::map<OwnerId, std::uint64_t> expected_digests_;  // Without zeros.
   std::map<OwnerId, Audit> audits_;                    // Of the active owners that have reported.
+  std::map<OwnerId, TimePoint> status_times_;          // Of the same owners.
+  TimePoint failover_start_time_ = TimePoint::min();
   std::optional<TimePoint> first_audit_deadline_;
   std::set<OwnerId> audited_owners_;  // During the first audit.
   std::vector<Subscription> subscriptions_;

@@ -15,6 +15,7 @@ MoveLimiter::Permit MoveLimiter::acquire_within_limit(const WorkerId& target, st
                                                       TunnelIndex tunnel_index,
                                                       std::uint64_t priority) {
   Target& entry = targets_[target];
+  entry.limit = limit;
   if (entry.move_count == limit) {
     entry.waiting_tunnels.emplace(priority, tunnel_index);
     return nullptr;
@@ -26,13 +27,29 @@ MoveLimiter::Permit MoveLimiter::acquire_within_limit(const WorkerId& target, st
 
 void MoveLimiter::release_permit(const WorkerId& target) {
   Target& entry = targets_.at(target);
-  if (--entry.move_count == 0) {
-    for (const auto& [priority, tunnel_index] : entry.waiting_tunnels)
-      work_queue_.add_ready(tunnel_index);
+  wake_tunnels(entry, 1);
+  if (--entry.move_count > 0) return;
+  if (entry.waiting_tunnels.empty()) {
     targets_.erase(target);
-  } else if (!entry.waiting_tunnels.empty()) {
-    work_queue_.add_ready(
-        entry.waiting_tunnels.extract(entry.waiting_tunnels.begin()).value().second);
+  } else if (!timer_.is_pending()) {
+    timer_.start_once(idle_interval, [this] { wake_idle_targets(); });
+  }
+}
+
+void MoveLimiter::wake_tunnels(Target& entry, std::size_t count) {
+  for (auto& tunnels = entry.waiting_tunnels; count > 0 && !tunnels.empty(); --count) {
+    work_queue_.add_ready(tunnels.extract(tunnels.begin()).value().second);
+  }
+}
+
+void MoveLimiter::wake_idle_targets() {
+  std::erase_if(targets_, [](const auto& target) {
+    return target.second.move_count == 0 && target.second.waiting_tunnels.empty();
+  });
+  for (auto& [target, entry] : targets_) {
+    if (entry.move_count > 0) continue;
+    wake_tunnels(entry, entry.limit);
+    if (!timer_.is_pending()) timer_.start_once(idle_interval, [this] { wake_idle_targets(); });
   }
 }
 

@@ -18,13 +18,16 @@ class MoveLimiter {
   static constexpr std::size_t max_moves_per_worker = 64;
   static constexpr std::size_t max_recovery_count = 256;
 
+  static constexpr Duration idle_interval = 20ms;
+
   // Counts as one move until it is destroyed. The limiter must outlive it.
   using Permit = std::shared_ptr<void>;
 
-  explicit MoveLimiter(WorkQueue& work_queue) : work_queue_(work_queue) {}
+  MoveLimiter(EventLoop& loop, WorkQueue& work_queue) : work_queue_(work_queue), timer_(loop) {}
 
   // Returns null if target is at its limit. Each move that ends then makes one waiting tunnel
-  // ready. That tunnel may no longer need a permit, so the last move makes all of them ready.
+  // ready. That tunnel may no longer need a permit, so while a target has no move, as many as its
+  // limit become ready in each idle_interval.
   [[nodiscard]] Permit acquire_permit(const WorkerId& target, TunnelIndex tunnel_index);
   // The same for a tunnel with lost counters. The one with the highest priority is made ready
   // first.
@@ -33,6 +36,7 @@ class MoveLimiter {
  private:
   struct Target {
     std::size_t move_count = 0;
+    std::size_t limit = 0;
     std::set<std::pair<std::uint64_t, TunnelIndex>, std::greater<>>
         waiting_tunnels;  // By priority.
   };
@@ -40,9 +44,12 @@ class MoveLimiter {
   [[nodiscard]] Permit acquire_within_limit(const WorkerId& target, std::size_t limit,
                                             TunnelIndex tunnel_index, std::uint64_t priority);
   void release_permit(const WorkerId& target);
+  void wake_tunnels(Target& entry, std::size_t count);
+  void wake_idle_targets();
 
   WorkQueue& work_queue_;
   std::map<WorkerId, Target> targets_;  // Recoveries share the zero key.
+  Timer timer_;
 };
 
 }  // namespace ipsecgw

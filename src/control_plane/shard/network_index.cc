@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "control_plane/store/bgp_settings.h"
 #include "shared/common/inside_address.h"
 #include "shared/common/nested_prefixes.h"
 #include "shared/common/proto_conversion.h"
@@ -14,16 +15,21 @@ bool has_routes(const Stored<proto::TunnelRecord>* tunnel) {
 }
 
 bool have_equal_routes(const proto::TunnelRecord& left, const proto::TunnelRecord& right) {
-  return left.vni() == right.vni() &&
-         absl::c_equal(left.remote_prefixes(), right.remote_prefixes(),
-                       [](const auto& left_prefix, const auto& right_prefix) {
-                         return to_ip_prefix(left_prefix) == to_ip_prefix(right_prefix);
-                       });
+  return left.vni() == right.vni() && has_bgp(left) == has_bgp(right) &&
+         (left.route_priority() == 0) == (right.route_priority() == 0) &&
+         left.remote_prefixes_size() == right.remote_prefixes_size() &&
+         list_office_prefixes(left) == list_office_prefixes(right);
 }
 
 // A remote client's routes are fixed at its sign-in, so they do not follow the offices.
 bool has_transit_selectors(const TunnelRecords& records) {
   return records.network.record.allows_transit() && !records.tunnel.record.has_remote_session();
+}
+
+std::vector<std::string> list_service_addresses(const proto::NetworkRecord& network) {
+  std::vector addresses(network.service_peers().begin(), network.service_peers().end());
+  if (!addresses.empty()) addresses.push_back(network.service_address());
+  return addresses;
 }
 
 }  // namespace
@@ -47,13 +53,16 @@ ike::TunnelSelectors NetworkIndex::get_selectors(const TunnelRecords& records) {
   const auto [entry, is_new] = selectors_.try_emplace(network.record.vni());
   if (is_new) {
     entry->second = {ike::list_selector_prefixes(network.record), network.mod_revision,
-                     network.record.allows_transit()};
+                     network.record.allows_transit(), list_service_addresses(network.record)};
   }
-  if (!has_transit_selectors(records)) {
-    return ike::make_tunnel_selectors(records.tunnel.record, entry->second.prefixes, {});
-  }
-  return ike::make_tunnel_selectors(records.tunnel.record, entry->second.prefixes,
-                                    state_.get_transit_prefixes().get_prefixes(network.record));
+  const proto::TunnelRecord& tunnel = records.tunnel.record;
+  ike::TunnelSelectors selectors =
+      has_transit_selectors(records)
+          ? ike::make_tunnel_selectors(tunnel, entry->second.prefixes,
+                                       state_.get_transit_prefixes().get_prefixes(network.record))
+          : ike::make_tunnel_selectors(tunnel, entry->second.prefixes, {});
+  ike::add_service_selector(network.record, tunnel, selectors);
+  return selectors;
 }
 
 Revision NetworkIndex::get_policy_revision(const TunnelRecords& records) const {
@@ -67,10 +76,8 @@ Revision NetworkIndex::get_policy_revision(const TunnelRecords& records) const {
                    change != transit_selector_revisions_.end() ? change->second : 0});
 }
 
-Revision NetworkIndex::get_spec_revision(const TunnelRecords& records,
-                                         const proto::NodeDescriptor& node) const {
+Revision NetworkIndex::get_spec_revision(const TunnelRecords& records) const {
   const Revision revision = std::max(records.get_settings_revision(), records.network.mod_revision);
-  if (!node.fetches_route_tables()) return revision;
   const auto change = nested_change_revisions_.find(records.index);
   const auto* endpoint = state_.endpoints.find_entry(records.network.record.vni());
   return std::max({revision, get_history_revision(),
@@ -78,8 +85,7 @@ Revision NetworkIndex::get_spec_revision(const TunnelRecords& records,
                    change != nested_change_revisions_.end() ? change->second : 0});
 }
 
-void NetworkIndex::fill_network(const TunnelRecords& records, const proto::NodeDescriptor& node,
-                                proto::TunnelSpec& spec) const {
+void NetworkIndex::fill_network(const TunnelRecords& records, proto::TunnelSpec& spec) const {
   const proto::NetworkRecord& record = records.network.record;
   proto::NetworkRecord& network = *spec.mutable_network();
   network.set_vni(record.vni());
@@ -88,9 +94,10 @@ void NetworkIndex::fill_network(const TunnelRecords& records, const proto::NodeD
   network.set_gateway_mac(record.gateway_mac());
   network.set_frontend_group(record.frontend_group());
   network.set_allows_transit(record.allows_transit());
-  // Transit and an endpoint's routes widen the selectors of child SAs. Selectors that follow the
-  // routes exclude no route.
-  if ((record.allows_transit() || records.tunnel.record.has_remote_session()) &&
+  // Transit, BGP and an endpoint's routes widen the selectors of child SAs. Selectors that follow
+  // the routes exclude no route.
+  if ((record.allows_transit() || records.tunnel.record.has_remote_session() ||
+       has_bgp(records.tunnel.record)) &&
       !record.selectors().empty()) {
     *network.mutable_selectors() = record.selectors();
     for (const auto& [address, subnet] : list_inside_addresses(records.tunnel.record)) {
@@ -98,14 +105,20 @@ void NetworkIndex::fill_network(const TunnelRecords& records, const proto::NodeD
           to_proto(IpPrefix{address, static_cast<std::uint8_t>(address.get_bit_count())});
     }
   }
-  if (record.routes_size() <= max_inline_route_count || !node.fetches_route_tables()) {
+  if (ike::may_host_service_peer(record, records.tunnel.record)) {
+    network.set_service_address(record.service_address());
+    if (!network.selectors().empty()) {
+      *network.add_selectors() = to_proto(IpPrefix{to_ip_address(record.service_address()), 32});
+    }
+  }
+  if (record.routes_size() <= max_inline_route_count) {
     *network.mutable_routes() = record.routes();
   } else {
     *spec.mutable_vtep_routes() = get_version(records.network, proto::ROUTE_TABLE_KIND_VTEP);
   }
   fill_tunnel_prefixes(records, spec);
   const auto table = tunnel_tables_.find(record.vni());
-  if (table == tunnel_tables_.end()) return;
+  if (table == tunnel_tables_.end() || table->second.is_empty()) return;
   if (record.allows_transit() || !records.tunnel.record.inside_addresses().empty() ||
       absl::c_any_of(records.tunnel.record.remote_prefixes(), [&](const proto::IpPrefix& prefix) {
         return table->second.has_longer_prefix_within(to_ip_prefix(prefix));
@@ -147,8 +160,11 @@ void NetworkIndex::handle_network_change(Vni vni, const Stored<proto::NetworkRec
   if (const auto entry = selectors_.find(vni); entry != selectors_.end()) {
     std::vector<IpPrefix> prefixes = ike::list_selector_prefixes(network->record);
     const bool allows_transit = network->record.allows_transit();
-    if (prefixes != entry->second.prefixes || allows_transit != entry->second.allows_transit) {
-      entry->second = {std::move(prefixes), network->mod_revision, allows_transit};
+    std::vector<std::string> addresses = list_service_addresses(network->record);
+    if (prefixes != entry->second.prefixes || allows_transit != entry->second.allows_transit ||
+        addresses != entry->second.service_addresses) {
+      entry->second = {std::move(prefixes), network->mod_revision, allows_transit,
+                       std::move(addresses)};
     }
   }
   if (const auto table = vtep_tables_.find(vni); table != vtep_tables_.end()) {
@@ -175,18 +191,29 @@ void NetworkIndex::change_tunnel_routes(const proto::TunnelRecord& tunnel, bool 
     auto& indexes = target.tunnel_indexes;
     indexes.erase(std::remove(indexes.begin(), indexes.end(), tunnel.index()), indexes.end());
     if (is_addition) indexes.push_back(tunnel.index());
+    target.is_shared = !indexes.empty() && tunnel.route_priority() != 0;
     table.set_target(prefix, target, revision);
     if (revision > start_revision_) mark_covering_tunnels(table, prefix);
   }
-  absl::btree_set<TunnelIndex>& indexes = network_tunnels_[tunnel.vni()].indexes;
+  NetworkTunnels& tunnels = network_tunnels_[tunnel.vni()];
+  const bool had_bgp = !tunnels.bgp_indexes.empty();
   if (is_addition) {
-    indexes.insert(tunnel.index());
+    tunnels.indexes.insert(tunnel.index());
+    if (has_bgp(tunnel)) tunnels.bgp_indexes.insert(tunnel.index());
   } else {
-    indexes.erase(tunnel.index());
+    tunnels.indexes.erase(tunnel.index());
+    tunnels.bgp_indexes.erase(tunnel.index());
+  }
+  if (revision > start_revision_) {
+    if (had_bgp == tunnels.bgp_indexes.empty()) mark_network_tunnels(tunnel.vni());
+    // Any learned prefix may contain a remote prefix. Specs name the pools instead of the leases.
+    if (!tunnel.has_remote_session() && !tunnel.remote_prefixes().empty()) {
+      for (const TunnelIndex index : tunnels.bgp_indexes) mark_tunnel(index);
+    }
   }
   update_office_summaries(tunnel.vni());
   if (revision > start_revision_) mark_transit_tunnels(tunnel);
-  if (table.is_empty()) {
+  if (tunnels.indexes.empty()) {
     tunnel_tables_.erase(tunnel.vni());
     network_tunnels_.erase(tunnel.vni());
   }
@@ -208,8 +235,7 @@ void NetworkIndex::mark_transit_tunnels(const proto::TunnelRecord& changed_tunne
   const bool is_office = !changed_tunnel.has_remote_session();
   bool changes_selectors = false;
   bool changes_routes = false;
-  for (const proto::IpPrefix& message : changed_tunnel.remote_prefixes()) {
-    const IpPrefix prefix = to_ip_prefix(message);
+  for (const IpPrefix& prefix : list_office_prefixes(changed_tunnel)) {
     changes_selectors |= is_office && find_covering_prefix(coverage.selectors, prefix) == nullptr;
     changes_routes |= find_covering_prefix(coverage.routes, prefix) != nullptr;
   }
@@ -233,12 +259,16 @@ void NetworkIndex::fill_tunnel_prefixes(const TunnelRecords& records,
                                         proto::TunnelSpec& spec) const {
   const Vni vni = records.network.record.vni();
   if (const auto tunnels = network_tunnels_.find(vni); tunnels != network_tunnels_.end()) {
-    for (const IpPrefix& prefix : tunnels->second.office_summaries) {
+    // A device may announce any address.
+    const NetworkTunnels& offices = tunnels->second;
+    for (const IpPrefix& prefix :
+         offices.bgp_indexes.empty() ? offices.office_summaries : ike::list_default_prefixes()) {
       *spec.add_tunnel_prefixes() = to_proto(prefix);
     }
   }
   if (const proto::RemoteEndpointRecord* endpoint = state_.endpoints.find_record(vni)) {
     spec.mutable_tunnel_prefixes()->MergeFrom(endpoint->address_pools());
+    if (has_bgp(records.tunnel.record)) *spec.mutable_address_pools() = endpoint->address_pools();
   }
 }
 

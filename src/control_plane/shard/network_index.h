@@ -25,12 +25,10 @@ class NetworkIndex {
   // Returns the revision of the tunnel's IKE policy, which most route changes do not affect.
   [[nodiscard]] Revision get_policy_revision(const TunnelRecords& records) const;
 
-  // Returns the revision of the spec that node must have for the tunnel.
-  [[nodiscard]] Revision get_spec_revision(const TunnelRecords& records,
-                                           const proto::NodeDescriptor& node) const;
+  // Returns the revision of the spec that the tunnel's nodes must have.
+  [[nodiscard]] Revision get_spec_revision(const TunnelRecords& records) const;
   // Fills network, vtep_routes, tunnel_routes and tunnel_prefixes.
-  void fill_network(const TunnelRecords& records, const proto::NodeDescriptor& node,
-                    proto::TunnelSpec& spec) const;
+  void fill_network(const TunnelRecords& records, proto::TunnelSpec& spec) const;
 
   // Returns what a node with known_version lacks, or nullopt if the mirror has no later version.
   [[nodiscard]] std::optional<proto::RouteTableUpdate> create_update(
@@ -41,6 +39,7 @@ class NetworkIndex {
     std::vector<IpPrefix> prefixes;
     Revision revision = 0;
     bool allows_transit = false;
+    std::vector<std::string> service_addresses;  // The network's own, and its peers.
   };
   // Each is a result of list_outermost_prefixes().
   struct Coverage {
@@ -49,6 +48,7 @@ class NetworkIndex {
   };
   struct NetworkTunnels {
     absl::btree_set<TunnelIndex> indexes;
+    absl::btree_set<TunnelIndex> bgp_indexes;
     Revision marked_revision = 0;  // The last one at which all of them were marked.
     std::vector<IpPrefix> office_summaries;
     Revision summary_revision = 0;  // When office_summaries was last computed.
@@ -77,7 +77,7 @@ class NetworkIndex {
   absl::flat_hash_map<Vni, Coverage> coverages_;
   absl::node_hash_map<Vni, Selectors> selectors_;
   absl::node_hash_map<Vni, VersionedRouteTable> vtep_tables_;
-  absl::node_hash_map<Vni, VersionedRouteTable> tunnel_tables_;  // None is empty.
+  absl::node_hash_map<Vni, VersionedRouteTable> tunnel_tables_;  // Of the networks with tunnels.
   absl::node_hash_map<Vni, NetworkTunnels> network_tunnels_;     // Has the same keys.
   absl::flat_hash_map<TunnelIndex, Revision> nested_change_revisions_;
   absl::flat_hash_map<Vni, Revision> transit_selector_revisions_;

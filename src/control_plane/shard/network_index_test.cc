@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "control_plane/shard/testing/shard_cluster.h"
+#include "shared/common/packed_prefixes.h"
 #include "shared/common/prefix_list.h"
 #include "shared/common/proto_conversion.h"
 
@@ -15,7 +16,6 @@ using testing::IsEmpty;
 class NetworkIndexTest : public testing::Test, public ShardCluster {
  protected:
   NetworkIndexTest() {
-    node_.set_fetches_route_tables(true);
     create_tunnel(1);
     loop.run_for(10ms);
     restart_index();
@@ -56,29 +56,42 @@ class NetworkIndexTest : public testing::Test, public ShardCluster {
     notified_tunnels_.clear();
   }
 
+  // Makes tunnel 2 a BGP tunnel. Returns a record of it that has learned prefix, unless it is
+  // empty.
+  proto::SessionRecord make_learning_session(std::uint32_t version, std::string_view prefix) {
+    if (state.tunnels.find_record(2) == nullptr) add_tunnel(2, "10.7.0.0/24");
+    proto::TunnelRecord tunnel = *state.tunnels.find_record(2);
+    if (tunnel.bgp_peer_as() == 0) {
+      tunnel.set_bgp_peer_as(65'010);
+      put_record(state.tunnels, tunnel.index(), tunnel);
+      loop.run_for(1ms);
+    }
+    proto::SessionRecord session;
+    session.set_sa_set_version(version);
+    session.set_child_sa_count(1);
+    if (!prefix.empty())
+      append_packed_prefix(*session.mutable_bgp()->add_learned(), IpPrefix::parse(prefix).value());
+    return session;
+  }
+
   [[nodiscard]] proto::TunnelSpec get_spec(TunnelIndex index) const {
     const TunnelRecords records = TunnelRecords::find(state, index).value();
     proto::TunnelSpec spec;
-    spec.set_revision(index_->get_spec_revision(records, node_));
-    index_->fill_network(records, node_, spec);
+    spec.set_revision(index_->get_spec_revision(records));
+    index_->fill_network(records, spec);
     return spec;
   }
 
-  proto::NodeDescriptor node_;
   std::vector<TunnelIndex> notified_tunnels_;
   std::optional<NetworkIndex> index_;
 };
 
-TEST_F(NetworkIndexTest, SpecOmitsManyRoutesOnlyForANodeThatFetchesThem) {
+TEST_F(NetworkIndexTest, SpecOmitsManyRoutes) {
   std::map<int, std::uint16_t> routes;
   for (int subnet = 0; subnet < 100; ++subnet) routes[subnet] = 1;
   set_routes(routes);
   EXPECT_TRUE(get_spec(1).has_vtep_routes());
   EXPECT_EQ(get_spec(1).network().routes_size(), 0);
-
-  node_.set_fetches_route_tables(false);
-  EXPECT_FALSE(get_spec(1).has_vtep_routes());
-  EXPECT_EQ(get_spec(1).network().routes_size(), 100);
 }
 
 TEST_F(NetworkIndexTest, UpdatesBringANodeThatSkipsRevisionsToTheStoredRoutes) {
@@ -128,6 +141,28 @@ TEST_F(NetworkIndexTest, OnlyACoveringTunnelGetsTheOtherTunnelsPrefixes) {
   EXPECT_GT(get_spec(1).revision(), previous_spec.revision());
   EXPECT_TRUE(get_spec(1).has_tunnel_routes());
   EXPECT_FALSE(get_spec(3).has_tunnel_routes());
+}
+
+// Without tunnel_routes, a worker admits every source within the tunnel's selectors.
+TEST_F(NetworkIndexTest, KnownIssueCoveringTunnelCannotSendFromALearnedPrefix) {
+  put_record(state.sessions, TunnelIndex{2}, make_learning_session(1, "10.1.0.128/25"));
+  loop.run_for(1ms);
+
+  ASSERT_FALSE(get_spec(1).has_tunnel_routes()) << "the issue is fixed";
+  GTEST_SKIP() << "expected failure: the covering tunnel's node does not know the learned prefix";
+}
+
+// A node replaces a spec only by one with a higher revision.
+TEST_F(NetworkIndexTest, WithdrawalWithoutTheStoreLeavesNoOutdatedSpec) {
+  put_record(state.sessions, TunnelIndex{2}, make_learning_session(1, "10.1.0.128/25"));
+  loop.run_for(1ms);
+  const proto::TunnelSpec previous_spec = get_spec(1);
+
+  ASSERT_TRUE(observer.state.sessions.apply_unstored(2, make_learning_session(2, "")));
+
+  const proto::TunnelSpec spec = get_spec(1);
+  EXPECT_TRUE(spec.revision() > previous_spec.revision() ||
+              spec.SerializeAsString() == previous_spec.SerializeAsString());
 }
 
 TEST_F(NetworkIndexTest, TransitUpdatesOtherTunnelsOnlyForANewSelectorOrAPrefixWithinARoute) {

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "control_plane/shard/session_record.h"
+#include "control_plane/store/bgp_settings.h"
 #include "control_plane/store/first_epoch.h"
 #include "control_plane/store/tunnel_liveness.h"
 #include "shared/common/proto_conversion.h"
@@ -11,9 +12,9 @@ namespace ipsecgw {
 namespace {
 
 void fill_spec(const TunnelRecords& records, const NetworkIndex& networks,
-               const proto::NodeDescriptor& node, proto::TunnelSpec& spec) {
-  spec.set_revision(networks.get_spec_revision(records, node));
-  networks.fill_network(records, node, spec);
+               proto::TunnelSpec& spec) {
+  spec.set_revision(networks.get_spec_revision(records));
+  networks.fill_network(records, spec);
   *spec.mutable_committed_rate() = records.tunnel.record.committed_rate();
   *spec.mutable_outbound_committed_rate() = records.tunnel.record.outbound_committed_rate();
   spec.set_has_route_priority(is_checked_under_traffic(records.tunnel.record));
@@ -21,6 +22,7 @@ void fill_spec(const TunnelRecords& records, const NetworkIndex& networks,
   spec.set_peak_bits_per_second(records.tunnel.record.peak_bits_per_second());
   *spec.mutable_inside_addresses() = records.tunnel.record.inside_addresses();
   spec.set_mtu(records.tunnel.record.mtu());
+  spec.set_has_bgp(has_bgp(records.tunnel.record));
   spec.set_child_lifetime_bytes(records.tunnel.record.child_lifetime_bytes());
 }
 
@@ -52,8 +54,9 @@ std::optional<Epoch> find_discard_epoch(const ClusterState& state,
   const WorkerId worker = to_worker_id(status.worker());
   if (const proto::PlacementRecord* placement = state.placements.find_record(tunnel_index)) {
     if (absl::c_linear_search(list_holders(*placement), worker)) return std::nullopt;
-    // A takeover may have won the counters that the target still has to ask for.
-    if (status.is_takeover() && !placement->is_active()) return std::nullopt;
+    // A takeover may have won the counters that the target still has to ask for. It may already be
+    // confirmed, if the owner's failure reached the mirror before the placement did.
+    if (!placement->is_active()) return std::nullopt;
     return placement->epoch();
   }
   // The state is a deleted tunnel's. The fence must stay below the index's next first epoch.
@@ -87,7 +90,7 @@ bool send_acquire(const TunnelContext& context, AcquireContent content) {
   command.mutable_spec()->set_tunnel_uid(context.tunnel.record.uid());
   const proto::NodeDescriptor& node = context.get_target_node();
   if (content.includes_spec) {
-    fill_spec(context, context.services.networks, node, *command.mutable_spec());
+    fill_spec(context, context.services.networks, *command.mutable_spec());
   }
   command.set_lost_record_id(content.lost_record_id);
   bool is_readable = true;
@@ -103,6 +106,21 @@ bool send_acquire(const TunnelContext& context, AcquireContent content) {
   }
   context.services.outbox.add_acquire(to_incarnation_id(node.incarnation()), std::move(command));
   return is_readable;
+}
+
+void send_host_packet(const TunnelContext& context, ByteSpan ip_packet) {
+  if (context.placement == nullptr) return;
+  const WorkerId worker = to_worker_id(context.placement->worker());
+  if (!context.state.is_owner_active(worker.owner)) return;
+  proto::HostPacket packet;
+  packet.set_tunnel_index(context.index);
+  packet.set_tunnel_uid(context.tunnel.record.uid());
+  packet.set_worker_index(worker.index);
+  packet.set_controller_unix_milliseconds(
+      context.services.lifetime_clock.get_time().time_since_epoch() / 1ms);
+  packet.set_ip_packet(copy_to_string(ip_packet));
+  context.services.outbox.add_host_packet(get_node_incarnation(context.state, worker),
+                                          std::move(packet));
 }
 
 void send_discard(ShardServices& services, TunnelIndex tunnel_index, const WorkerId& worker,
@@ -129,7 +147,7 @@ void send_standby_copy(const TunnelContext& context, const proto::SaSet* proposa
                                                        get_standby_epoch(*context.placement));
   command.set_lineage(context.get_lineage());
   command.mutable_spec()->set_tunnel_uid(context.tunnel.record.uid());
-  fill_spec(context, context.services.networks, node, *command.mutable_spec());
+  fill_spec(context, context.services.networks, *command.mutable_spec());
   command.mutable_spec()->set_revision(context.state.get_revision());
   OfferedSaSet offer = create_offered_sa_set(context, context.session);
   *command.mutable_sa_set() = offer.is_readable ? std::move(offer.sa_set) : proto::SaSet();

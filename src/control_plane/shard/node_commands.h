@@ -36,6 +36,9 @@ struct AcquireContent {
 // active. Returns false if content includes an unreadable SA set, which it sends as an empty one.
 [[nodiscard]] bool send_acquire(const TunnelContext& context, AcquireContent content);
 
+// Has the placement's target encrypt ip_packet for the device. Drops it if that worker has failed.
+void send_host_packet(const TunnelContext& context, ByteSpan ip_packet);
+
 // Tells worker to discard what it holds of the tunnel for epochs below epoch. Does nothing unless
 // its owner is active, because a failed owner wipes all its keys.
 void send_discard(ShardServices& services, TunnelIndex tunnel_index, const WorkerId& worker,
@@ -46,7 +49,7 @@ void send_discard(ShardServices& services, TunnelIndex tunnel_index, const Worke
 void discard_if_obsolete(ShardServices& services, const proto::TunnelStatus& status);
 
 // Sends the spec, the SA set and proposal to the placement's standby, whose owner is active.
-void send_standby_copy(const TunnelContext& context, const proto::SaSet* proposal = nullptr);
+void send_standby_copy(const TunnelContext& context, const proto::SaSet* proposal);
 
 // Tells worker to wipe its standby copy for epoch, if the mirror shows that it is not needed.
 void wipe_copy_if_obsolete(ShardServices& services, TunnelIndex tunnel_index,

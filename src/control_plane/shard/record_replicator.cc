@@ -29,8 +29,8 @@ bool names_unknown_owner(const ClusterState&, const proto::SessionRecord&) { ret
 template <typename Record>
 RecordReplicator<Record>::RecordReplicator(ControllerContext& context,
                                            Table<TunnelIndex, Record>& table,
-                                           ShardTelemetry& telemetry, CommitPriority priority)
-    : context_(context), table_(table), write_queue_(context, table, telemetry, priority) {}
+                                           ShardTelemetry& telemetry)
+    : context_(context), table_(table), write_queue_(context, table, telemetry) {}
 
 template <typename Record>
 void RecordReplicator<Record>::publish_record(TunnelIndex index, Record record) {

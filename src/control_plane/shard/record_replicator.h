@@ -19,7 +19,7 @@ class RecordReplicator {
 
   // table is one of context.state. Every reference must outlive this object.
   RecordReplicator(ControllerContext& context, Table<TunnelIndex, Record>& table,
-                   ShardTelemetry& telemetry, CommitPriority priority);
+                   ShardTelemetry& telemetry);
 
   // Applies record in a later task, so the caller's pointers into the mirror stay valid. The
   // table's listeners then run, unless the mirror has a newer record. The tunnel must exist.

@@ -38,8 +38,7 @@ class RecordReplicatorTest : public testing::Test {
     }
 
     ShardTelemetry telemetry{context};
-    RecordReplicator<proto::PlacementRecord> replicator{context, state.placements, telemetry,
-                                                        CommitPriority::placement};
+    RecordReplicator<proto::PlacementRecord> replicator{context, state.placements, telemetry};
   };
 
   RecordReplicatorTest() {

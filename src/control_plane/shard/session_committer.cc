@@ -144,6 +144,7 @@ void SessionCommitter::handle_status(const TunnelContext& context,
     return;
   }
   if (owner_.record_id != status.record_id()) owner_.is_record_unreadable = false;
+  owner_.lineage = status.lineage();
   owner_.version = status.sa_set_version();
   owner_.record_id = status.record_id();
   owner_.mirrored_record_id = context.session.state_id();

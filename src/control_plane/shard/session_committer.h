@@ -28,6 +28,10 @@ class SessionCommitter {
   [[nodiscard]] std::uint64_t get_proposed_id() const {
     return proposal_ ? proposal_->record.state_id() : 0;
   }
+  // Returns null unless the owner may get a proposal without another copy on the standby.
+  [[nodiscard]] const proto::SaSet* find_copied_proposal() const {
+    return proposal_ && proposal_->is_copy_finished ? &proposal_->sa_set : nullptr;
+  }
   void drop_proposal() { proposal_.reset(); }
 
   // Forgets what an earlier owner has reported. It precedes the queries below.
@@ -51,6 +55,8 @@ class SessionCommitter {
   [[nodiscard]] bool take_record_loss() {
     return owner_.phase == proto::TUNNEL_PHASE_ACTIVE && std::exchange(has_lost_record_, false);
   }
+  // Returns zero until the owner is active.
+  [[nodiscard]] TenureId get_owner_lineage() const { return owner_.lineage; }
   // The owner accepts no record at or below this version.
   [[nodiscard]] std::uint64_t get_owner_version() const { return owner_.version; }
 
@@ -58,6 +64,7 @@ class SessionCommitter {
   // What the target of one acquire has reported. Statuses may be reordered, so it only advances.
   struct Owner {
     TenureId tenure = 0;
+    TenureId lineage = 0;
     proto::TunnelPhase phase = proto::TUNNEL_PHASE_UNSPECIFIED;
     std::uint64_t version = 0;
     std::uint64_t record_id = 0;

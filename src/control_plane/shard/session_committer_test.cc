@@ -1,10 +1,10 @@
 #include "control_plane/shard/session_committer.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "control_plane/shard/testing/shard_cluster.h"
 #include "control_plane/shard/tunnel_session.h"
+#include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
 namespace {
@@ -13,7 +13,13 @@ using ike::EventKind;
 
 // Controller 0 runs the tunnel on node 0, and node 1 is its standby.
 struct SessionCommitterTest : ::testing::Test, ShardCluster {
-  SessionCommitterTest() { loop.run_for(1s); }
+  SessionCommitterTest() {
+    proto::FrontendGroupRecord group;
+    *group.mutable_ike_endpoint() = to_proto(Endpoint::parse("192.0.2.1:500").value());
+    *group.mutable_nat_t_endpoint() = to_proto(Endpoint::parse("192.0.2.1:4500").value());
+    put_record(state.frontend_groups, std::string("default"), group);
+    loop.run_for(1s);
+  }
 
   void cut_off_store(std::size_t controller) {
     controllers.at(controller)->context.is_store_reachable = false;
@@ -37,6 +43,27 @@ struct SessionCommitterTest : ::testing::Test, ShardCluster {
     ASSERT_EQ(get_stored_id(), first_record_id);
   }
 
+  // The tunnel loses its counters, and every record but the stored one.
+  void crash_cluster() {
+    fail_node(0);
+    set_owner_state(0, proto::OWNER_STATE_LOST);
+    replace_controller();
+  }
+
+  // The peer may keep an older child that only a lost record had.
+  void expect_newest_child_on_node(std::size_t node) {
+    const proto::ChildSaParameters child = peer.session.get_children().back();
+    const auto& node_children = nodes[node].tunnels[1].command.sa_set().child_sas();
+    ASSERT_EQ(node_children.size(), 1);
+    EXPECT_EQ(child.inbound_key(), node_children[0].parameters().outbound_key());
+    EXPECT_TRUE(node_children[0].parameters().is_outbound_enabled());
+  }
+
+  [[nodiscard]] std::size_t count_peer_responses() const {
+    return std::ranges::count_if(peer.sent_datagrams, [](const ike::Datagram& datagram) {
+      return ike::parse_header(datagram.payload).value().is_response;
+    });
+  }
   [[nodiscard]] std::uint64_t get_stored_id() const {
     return state.sessions.find_record(1)->state_id();
   }
@@ -92,17 +119,85 @@ TEST_F(SessionCommitterTest, ResponseWaitsForAReachableStoreOnlyUntilATimeout) {
   EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), 1);
 }
 
-TEST_F(SessionCommitterTest, KnownIssueTunnelReturnsAfterACrashThatFollowsAnUnstoredIkeRekey) {
+TEST_F(SessionCommitterTest, TunnelReturnsAfterACrashThatFollowsAnUnstoredIkeRekey) {
   cut_off_store(0);
   peer.run_step(&ike::Session::rekey_ike_sa);
   loop.run_for(1min);
+
+  crash_cluster();
+
+  loop.run_for(10s);
+  expect_newest_child_on_node(1);
+  loop.run_for(1min);
+  EXPECT_TRUE(have_same_child(1, peer));
+  EXPECT_EQ(peer.session.get_local_ike_spis().size(), 1);
+  EXPECT_EQ(state.sessions.find_record(1)->local_ike_spis_size(), 1);
+}
+
+// The parameter is the number of requests that the peer has answered, and the stored record lacks.
+struct UnstoredRequestTest : SessionCommitterTest, ::testing::WithParamInterface<std::size_t> {};
+
+TEST_P(UnstoredRequestTest, CrashLeavesBothEndsWithTheSameKeys) {
+  cut_off_store(0);
+  ASSERT_TRUE(loop.run_until([&] { return count_peer_responses() == GetParam(); }, 10min));
+
+  crash_cluster();
+
+  loop.run_for(15s);
+  expect_newest_child_on_node(1);
+}
+
+INSTANTIATE_TEST_SUITE_P(, UnstoredRequestTest, ::testing::Values(1, 2, 3));
+
+TEST_F(SessionCommitterTest, ReplayOfAnUnstoredRekeyInstallsNoKeyThatThePeerLacks) {
+  loop.run_for(40s);
+  const std::size_t request_index = peer.sent_datagrams.size();
+  rekey_without_store();
+  const ike::Datagram request = peer.sent_datagrams.at(request_index);
+  peer.is_paused = true;
+  crash_cluster();
+  loop.run_for(2s);
+
+  send_from_peer(request);
+  loop.run_for(500ms);
+
+  EXPECT_EQ(nodes[1].tunnels[1].command.sa_set().child_sas_size(), 0);
+  peer.is_paused = false;
+  loop.run_for(45s);
+  expect_newest_child_on_node(1);
+}
+
+TEST_F(SessionCommitterTest, PeersRekeyOfAChildFromAfterACrashNeedsNoSecondRekey) {
+  crash_cluster();
+  ASSERT_TRUE(loop.run_until([&] { return have_same_child(1, peer); }, 10s));
+  const std::size_t count = peer.count_events(EventKind::child_rekeyed);
+
+  rekey_child();
+
+  EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), count + 1);
+}
+
+TEST_F(SessionCommitterTest, PeerThatIsUnreachableAfterACrashKeepsItsIkeSa) {
+  peer.is_paused = true;
+  crash_cluster();
+  loop.run_for(5s);
+
+  peer.is_paused = false;
+
+  ASSERT_TRUE(loop.run_until([&] { return have_same_child(1, peer); }, 10s));
+  EXPECT_EQ(peer.count_events(EventKind::ike_sa_established), 1);
+}
+
+TEST_F(SessionCommitterTest, ChildThatThePeerReplacedInALostRecordIsReplaced) {
+  loop.run_for(40s);  // Until then, the peer might lack the response that created the child.
+  rekey_without_store();
   fail_node(0);
-  set_owner_state(0, proto::OWNER_STATE_LOST);
+  seal_node(0);
   replace_controller();
 
-  const bool is_connected = loop.run_until([&] { return have_same_child(1, peer); }, 10s);
+  loop.run_for(15s);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_connected), "is_connected");
+  expect_newest_child_on_node(1);
 }
 
 TEST_F(SessionCommitterTest, SuccessorReadsTheRecordFromTheOwner) {
@@ -161,8 +256,8 @@ TEST_F(SessionCommitterTest, TwoControllersOfOneShardSendTheSameResponse) {
   loop.run_for(1s);
   peer.received_datagrams.clear();
   std::vector<proto::ControlMessage> requests;
-  network.set_delivery_policy([&](const Member&, const Member&, const auto& message) {
-    const bool is_request = message.shard_message().has_datagram();
+  network.set_delivery_policy([&](const Member& sender, const Member&, const auto& message) {
+    const bool is_request = sender.role == Role::frontend && message.has_ike_datagram();
     if (is_request) requests.push_back(message);
     return std::vector<Duration>(is_request ? 0 : 1, 100us);
   });
@@ -175,6 +270,28 @@ TEST_F(SessionCommitterTest, TwoControllersOfOneShardSendTheSameResponse) {
 
   ASSERT_EQ(peer.received_datagrams.size(), 2);
   EXPECT_EQ(peer.received_datagrams[0].payload, peer.received_datagrams[1].payload);
+}
+
+TEST_F(SessionCommitterTest, StandbyThatIsNamedDuringACommitGetsTheProposal) {
+  bool has_proposal = false;
+  network.set_delivery_policy([&](const Member&, const Member& recipient, const auto& message) {
+    for (const proto::AcquireCommand& copy : message.tunnel_commands().standbys()) {
+      has_proposal |=
+          !copy.proposed_sa_sets().empty() &&
+          to_worker_id(copy.worker()) == to_worker_id(state.assignments.find_record(1)->fallback());
+    }
+    const bool is_lost =
+        recipient.role == Role::node && !message.tunnel_commands().acquires().empty();
+    return std::vector<Duration>(is_lost ? 0 : 1, 100us);
+  });
+  peer.rekey_child();
+  loop.run_for(100ms);
+  ASSERT_TRUE(std::exchange(has_proposal, false));
+
+  assign_tunnel(1, 0, 2);
+  loop.run_for(700ms);
+
+  EXPECT_TRUE(has_proposal);
 }
 
 TEST_F(SessionCommitterTest, OwnerWithAnOlderRecordGetsTheNewerState) {

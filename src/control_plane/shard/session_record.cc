@@ -1,6 +1,8 @@
 #include "control_plane/shard/session_record.h"
 
+#include "control_plane/bgp/connection.h"
 #include "control_plane/shard/tunnel_policy.h"
+#include "control_plane/store/bgp_settings.h"
 #include "control_plane/store/tunnel_secrets.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/packet/datagram.h"
@@ -46,6 +48,14 @@ void attach_record(const TunnelContext& context, const proto::SessionRecord& rec
                    proto::SaSet& sa_set) {
   sa_set.set_version(record.sa_set_version());
   sa_set.set_record_id(record.state_id());
+  for (const proto::BgpRouteGroup& group : record.bgp().learned()) {
+    if (!sa_set.has_learned_prefixes()) break;
+    sa_set.mutable_learned_prefixes()->mutable_ipv4_prefixes()->append(group.ipv4_prefixes());
+    sa_set.mutable_learned_prefixes()->mutable_ipv6_prefixes()->append(group.ipv6_prefixes());
+  }
+  if (const auto position = bgp::find_echo_position(record.bgp())) {
+    *sa_set.mutable_bgp_position() = *position;
+  }
   sa_set.set_encrypted_record(
       encrypt_field(context, session_record_label, as_byte_span(record.SerializeAsString())));
 }
@@ -60,6 +70,8 @@ const proto::ChildSa* find_child_sa(const proto::SaSet& sa_set, SaId sa_id) {
 proto::SaSet create_sa_set(const TunnelContext& context, const ike::Session& session,
                            const ike::Policy& policy, const proto::SaSet& stored_set) {
   proto::SaSet sa_set;
+  // The worker then checks sources by routes for as long as it has these SAs' wide selectors.
+  if (has_bgp(context.tunnel.record)) sa_set.mutable_learned_prefixes();
   const std::optional<ike::Path> path = session.get_path();
   if (path && !session.uses_encapsulation()) {
     *sa_set.mutable_separate_ike_peer() = to_proto(path->remote);
@@ -212,11 +224,16 @@ Expected<SessionUpdate> create_session_update(const TunnelContext& context,
 
   proto::SessionRecord record;
   record.set_state_id(metadata.record_id);
+  if (metadata.bgp != nullptr || context.session.has_bgp()) {
+    *record.mutable_bgp() = metadata.bgp != nullptr ? *metadata.bgp : context.session.bgp();
+  }
   // The serial numbers of later child SAs are then above those that the session has now.
   record.set_sa_set_version(
       std::max(context.get_child_origin().serial_number, metadata.min_version));
   record.set_policy_revision(metadata.policy_revision);
   record.set_frontend_group(metadata.frontend_group);
+  record.set_lineage(metadata.lineage);
+  record.set_reset_count(metadata.reset_count);
   record.set_handshake_revision(metadata.handshake_revision);
   record.set_encrypted_state(
       encrypt_field(context, session_state_label, session.serialize_state()));
@@ -224,7 +241,8 @@ Expected<SessionUpdate> create_session_update(const TunnelContext& context,
   summarize_session(context, session, record);
   summarize_sa_set(sa_set, record);
   record.set_is_liveness_unconfirmed(policy.confirms_liveness && session.is_liveness_unconfirmed());
-  if (record.child_sa_count() > 0 && !policy.peer_has_one_child)
+  record.set_needs_reconnection(session.needs_reconnection());
+  if (record.child_sa_count() > 0 && !policy.accepts_partial_coverage)
     summarize_missing_selectors(session.find_missing_selectors(policy), record);
 
   if (record.ByteSizeLong() > max_record_byte_count) {

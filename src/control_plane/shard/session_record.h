@@ -40,10 +40,13 @@ struct OfferedSaSet {
 // The fields of a SessionRecord that do not follow from the IKE session.
 struct SessionMetadata {
   std::uint64_t record_id = 0;
+  const proto::BgpRecord* bgp = nullptr;  // The default is the mirror's.
   std::uint64_t min_version = 0;
   Revision handshake_revision = 0;
   Revision policy_revision = 0;
   std::string frontend_group;
+  TenureId lineage = 0;
+  std::uint64_t reset_count = 0;
 };
 
 struct SessionUpdate {

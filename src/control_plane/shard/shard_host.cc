@@ -5,6 +5,8 @@
 #include <bit>
 #include <bitset>
 
+#include "control_plane/shard/connection_meter.h"
+#include "control_plane/shard/host_packet_router.h"
 #include "control_plane/shard/ike_router.h"
 #include "control_plane/shard/inventory_auditor.h"
 #include "control_plane/shard/node_commands.h"
@@ -12,6 +14,7 @@
 #include "control_plane/shard/remote_access/first_session.h"
 #include "control_plane/shard/route_publisher.h"
 #include "control_plane/shard/tunnel_lifecycle.h"
+#include "shared/common/low_priority_queue.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -21,6 +24,8 @@ namespace {
 constexpr Duration fan_out_interval = 250us;
 // A standby that has not reported its takeover by then gets the whole acquire.
 constexpr Duration standby_answer_timeout = 200ms;
+// By then a scheduler that reaches the store has replaced the standbys on a failed node.
+constexpr Duration standby_scan_delay = 2s;
 
 // The previous holder of a shard may have an unannounced commit or an uninstalled spec, so its
 // successor queries the node of every tunnel, behind all other work. The time depends only on
@@ -38,7 +43,8 @@ TimePoint get_audit_time(const TunnelRecords& records, TimePoint current_time) {
 
 class ShardHost::Implementation {
  public:
-  Implementation(ControllerContext& context, AdminSubmitter submit_request)
+  Implementation(ControllerContext& context, AdminSubmitter submit_request,
+                 Duration failure_timeout)
       : state_(context.state),
         services_(
             context, [this](TunnelIndex index) { return reconcile_tunnel(index); },
@@ -46,7 +52,8 @@ class ShardHost::Implementation {
         router_(
             context, services_.telemetry,
             [this](const proto::ShardMessage& message) { return deliver_message(message); },
-            std::move(submit_request)) {
+            std::move(submit_request)),
+        auditor_(context, failure_timeout) {
     subscribe_to_tables();
   }
 
@@ -55,15 +62,7 @@ class ShardHost::Implementation {
     services_.placements.set_shard_held(shard_index, true);
     services_.sessions.set_shard_held(shard_index, true);
     auditor_.repeat_requests();
-    const TimePoint current_time = services_.controller.loop.get_time();
-    for (const TunnelIndex index : services_.index.get_shard_tunnels(shard_index)) {
-      const std::optional<TunnelRecords> records = TunnelRecords::find(state_, index);
-      if (records && records->is_placement_converged()) {
-        services_.work_queue.set_deadline(index, get_audit_time(*records, current_time));
-      } else {
-        services_.work_queue.add_ready(index);
-      }
-    }
+    shard_scans_.post_task([this, shard_index] { schedule_shard_tunnels(shard_index); });
   }
 
   void stop_shard(ShardIndex shard_index) {
@@ -73,6 +72,12 @@ class ShardHost::Implementation {
     for (const TunnelIndex index : services_.index.get_shard_tunnels(shard_index)) {
       unconverged_tunnels_.erase(index);
     }
+  }
+
+  [[nodiscard]] bool is_shard_busy(ShardIndex shard_index) const {
+    const std::optional<Shard>& shard = shards_.at(shard_index);
+    return shard && std::ranges::any_of(shard->tunnels,
+                                        [](const auto& entry) { return entry.second.is_busy(); });
   }
 
   void schedule_unconverged_tunnels() {
@@ -103,6 +108,12 @@ class ShardHost::Implementation {
       services_.sessions.handle_batch(sender.incarnation, message.shard_message().record_batch());
     } else if (message.has_route_table_request()) {
       route_publisher_.handle_request(sender.incarnation, message.route_table_request());
+    } else if (message.has_host_packets() && sender.role == Role::frontend) {
+      for (const auto& packet : message.host_packets().packets()) {
+        router_.get_radius().handle_packet(packet);
+      }
+    } else if (message.has_host_packets()) {
+      host_packet_router_.route_packets(sender, message.host_packets());
     } else if (message.has_ike_datagram()) {
       router_.handle_datagram(message.ike_datagram());
     } else if (message.shard_message().has_lifetime_clock()) {
@@ -129,6 +140,8 @@ class ShardHost::Implementation {
                                  std::ranges::count_if(partial_tunnels_, [this](TunnelIndex index) {
                                    return is_partial_tunnel(index);
                                  })));
+    metrics.push_back(connection_meter_.make_metric(
+        [this](ShardIndex index) { return shards_.at(index).has_value(); }));
     metrics.push_back(make_gauge(
         "ipsecgw_controller_unstored_records",
         "Placements and sessions that are ahead of the store.",
@@ -138,6 +151,10 @@ class ShardHost::Implementation {
     metrics.push_back(make_gauge("ipsecgw_ike_handshake_copies",
                                  "Other controllers' handshakes of which it is the backup.",
                                  router_.get_copy_count()));
+    metrics.push_back(make_gauge("ipsecgw_radius_pending_sign_ins",
+                                 "Sign-ins that wait for the answer of a tenant's RADIUS server.",
+                                 router_.count_radius_sign_ins()));
+    metrics.push_back(host_packet_router_.make_metric());
     return metrics;
   }
 
@@ -165,6 +182,20 @@ class ShardHost::Implementation {
 
   void schedule_tunnel(TunnelIndex index) {
     if (find_shard(index)) services_.work_queue.add_ready(index);
+  }
+
+  void schedule_shard_tunnels(ShardIndex shard_index) {
+    const std::optional<Shard>& shard = shards_.at(shard_index);
+    if (!shard) return;
+    const TimePoint current_time = services_.controller.loop.get_time();
+    for (const TunnelIndex index : services_.index.get_shard_tunnels(shard_index)) {
+      const std::optional<TunnelRecords> records = TunnelRecords::find(state_, index);
+      if (records && records->is_placement_converged()) {
+        services_.work_queue.advance_deadline(index, get_audit_time(*records, current_time));
+      } else {
+        services_.work_queue.add_ready(index);
+      }
+    }
   }
 
   // For a change that many tunnels share, and that must not delay another tenant's failover.
@@ -203,7 +234,7 @@ class ShardHost::Implementation {
     // A failover from an old placement would start a lineage, and displace the tenure that runs.
     const proto::PlacementRecord* placement = state_.placements.find_record(index);
     if (placement != nullptr && !state_.is_owner_active(to_owner_id(placement->worker().owner())) &&
-        !auditor_.poll_first_audit()) {
+        !auditor_.poll_failover_permission()) {
       return tunnel->context.current_time + standby_answer_timeout;
     }
     const TimePoint deadline = tunnel->lifecycle.reconcile_records(tunnel->context);
@@ -315,8 +346,18 @@ class ShardHost::Implementation {
         tunnel->context.tunnel.mod_revision < message.min_tunnel_revision()) {
       return false;
     }
-    tunnel->lifecycle.handle_ike_message(tunnel->context, message);
-    schedule_tunnel(message.tunnel_index());
+    if (!tunnel->lifecycle.handle_ike_message(tunnel->context, message)) {
+      schedule_tunnel(message.tunnel_index());
+    }
+    return true;
+  }
+
+  bool deliver_host_packet(const proto::HostPacket& packet) {
+    const TunnelIndex index = packet.tunnel_index();
+    const std::optional<RunningTunnel> tunnel = find_tunnel(index);
+    if (!tunnel) return false;
+    tunnel->lifecycle.handle_host_packet(tunnel->context, packet);
+    schedule_tunnel(index);
     return true;
   }
 
@@ -374,7 +415,7 @@ class ShardHost::Implementation {
     }
   }
 
-  // A converged tunnel depends on no node but its own.
+  // A converged tunnel depends only on its own node and its standby.
   void handle_node_change(const OwnerId& owner, const Stored<proto::NodeRecord>* previous,
                           const Stored<proto::NodeRecord>* current) {
     if (previous != nullptr && current != nullptr &&
@@ -399,8 +440,27 @@ class ShardHost::Implementation {
       };
       services_.controller.loop.post_delayed_task(standby_answer_timeout,
                                                   scope_.bind_callback(schedule_tunnels));
+      if (!standby_scan_timer_.is_pending()) {
+        standby_scan_timer_.start_once(standby_scan_delay, [this] { scan_standbys(); });
+      }
     }
     schedule_unconverged_tunnels();
+  }
+
+  // Without the store no assignment changes, so nothing else schedules these tunnels.
+  void scan_standbys() {
+    for (ShardIndex shard_index = 0; shard_index < shard_count; ++shard_index) {
+      if (!shards_.at(shard_index)) continue;
+      shard_scans_.post_task([this, shard_index] {
+        for (const TunnelIndex index : services_.index.get_shard_tunnels(shard_index)) {
+          const proto::PlacementRecord* placement = state_.placements.find_record(index);
+          if (placement != nullptr && placement->has_standby() &&
+              !state_.is_owner_active(to_owner_id(placement->standby().owner()))) {
+            schedule_fan_out(index);
+          }
+        }
+      });
+    }
   }
 
   // Such a standby takes over by itself.
@@ -411,12 +471,18 @@ class ShardHost::Implementation {
   }
 
   const ClusterState& state_;
+  ConnectionMeter connection_meter_{state_};
   ShardServices services_;
   RoutePublisher route_publisher_{services_.controller, services_.networks};
   TenantPacedQueue<TunnelIndex> fan_outs_{services_.controller.loop,
                                           [this] { services_.outbox.flush_messages(); }};
+  // A takeover that visited all its tunnels in one task would delay the heartbeats.
+  LowPriorityQueue shard_scans_{services_.controller.loop};
+  Timer standby_scan_timer_{services_.controller.loop};
   IkeRouter router_;
-  InventoryAuditor auditor_{services_.controller};
+  HostPacketRouter host_packet_router_{services_.controller, services_.outbox,
+                                       std::bind_front(&Implementation::deliver_host_packet, this)};
+  InventoryAuditor auditor_;
   std::array<std::optional<Shard>, shard_count> shards_;
   absl::btree_set<TunnelIndex> unconverged_tunnels_;
   SecondaryIndex<Vni, TunnelIndex> closing_tunnels_;    // Deleted ones that only have IKE SAs left.
@@ -426,14 +492,20 @@ class ShardHost::Implementation {
   CallbackScope scope_;
 };
 
-ShardHost::ShardHost(ControllerContext& context, AdminSubmitter submit_request)
-    : implementation_(std::make_unique<Implementation>(context, std::move(submit_request))) {}
+ShardHost::ShardHost(ControllerContext& context, AdminSubmitter submit_request,
+                     Duration failure_timeout)
+    : implementation_(
+          std::make_unique<Implementation>(context, std::move(submit_request), failure_timeout)) {}
 
 ShardHost::~ShardHost() = default;
 
 void ShardHost::start_shard(ShardIndex shard_index) { implementation_->start_shard(shard_index); }
 
 void ShardHost::stop_shard(ShardIndex shard_index) { implementation_->stop_shard(shard_index); }
+
+bool ShardHost::is_shard_busy(ShardIndex shard_index) const {
+  return implementation_->is_shard_busy(shard_index);
+}
 
 void ShardHost::schedule_unconverged_tunnels() { implementation_->schedule_unconverged_tunnels(); }
 

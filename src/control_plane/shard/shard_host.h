@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "control_plane/shard/remote_access/admin_submitter.h"
+#include "control_plane/store/admin_submitter.h"
 #include "control_plane/store/controller_context.h"
 #include "shared/common/metrics.h"
 
@@ -20,7 +20,7 @@ class ShardHost {
  public:
   // context.state must have had its first update. Must not be called from a table listener.
   // submit_request asks for the tunnels of remote users.
-  ShardHost(ControllerContext& context, AdminSubmitter submit_request);
+  ShardHost(ControllerContext& context, AdminSubmitter submit_request, Duration failure_timeout);
   ~ShardHost();
 
   // Defers failovers until the nodes have said what they run. See InventoryAuditor.
@@ -29,6 +29,8 @@ class ShardHost {
   void start_shard(ShardIndex shard_index);
   // Does nothing unless the shard is running.
   void stop_shard(ShardIndex shard_index);
+  // Whether stop_shard() would interrupt an IKE exchange, which the device must then repeat.
+  [[nodiscard]] bool is_shard_busy(ShardIndex shard_index) const;
   // For a change outside the mirror's tables: of the front ends' liveness, or of the store's.
   void schedule_unconverged_tunnels();
 

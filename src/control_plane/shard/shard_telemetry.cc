@@ -61,6 +61,11 @@ void ShardTelemetry::report_ike_event(const proto::TunnelRecord& tunnel, const i
       event.kind == ike::EventKind::ike_sa_rekeyed) {
     report_stale_revocation_list(tunnel);
   }
+  if (event.kind == ike::EventKind::ike_sa_deleted ||
+      event.kind == ike::EventKind::peer_unresponsive ||
+      event.kind == ike::EventKind::authentication_expired) {
+    connection_recorder_.set_end_reason(tunnel.index(), event.reason);
+  }
   if (tunnel.has_remote_session()) return record_session_event(tunnel, event);
   // A creation shows that earlier failures have ended. A tunnel without any costs the store
   // nothing.
@@ -128,7 +133,10 @@ std::vector<Metric> ShardTelemetry::collect_metrics() const {
                        "IKE messages refused or dropped before a tunnel's session handled them.",
                        "reason", refused_message_counts_),
           make_counter("ipsecgw_ike_events_total", "Events in the IKE sessions of tunnels.", "kind",
-                       ike_event_counts_)};
+                       ike_event_counts_),
+          {.name = "ipsecgw_connection_log_dropped_entries_total",
+           .help = "Entries of tenants' connection logs that were lost, because too many waited.",
+           .samples = {{{}, static_cast<double>(connection_recorder_.get_dropped_entry_count())}}}};
 }
 
 }  // namespace ipsecgw

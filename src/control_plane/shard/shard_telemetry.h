@@ -3,6 +3,7 @@
 #include <map>
 #include <string_view>
 
+#include "control_plane/connection_log/connection_recorder.h"
 #include "control_plane/ike/step.h"
 #include "control_plane/shard/tunnel_event_log.h"
 #include "proto/configuration.pb.h"
@@ -21,7 +22,8 @@ class ShardTelemetry {
       : loop_(context.loop),
         state_(context.state),
         event_log_(context),
-        endpoint_event_log_(context, TunnelEventLog::Subject::endpoint) {}
+        endpoint_event_log_(context, TunnelEventLog::Subject::endpoint),
+        connection_recorder_(context) {}
 
   void count_acquire(std::string_view kind) { ++acquire_counts_[kind]; }
   void count_commit(CommitOutcome outcome);
@@ -47,6 +49,7 @@ class ShardTelemetry {
   const ClusterState& state_;
   TunnelEventLog event_log_;
   TunnelEventLog endpoint_event_log_;
+  ConnectionRecorder connection_recorder_;
   Counts acquire_counts_;
   Counts commit_counts_;
   Counts refused_message_counts_;

@@ -1,6 +1,7 @@
 // What the state machines of a tunnel act on.
 #pragma once
 
+#include "control_plane/shard/bgp_policies.h"
 #include "control_plane/shard/command_outbox.h"
 #include "control_plane/shard/gateway_credentials.h"
 #include "control_plane/shard/initiation_limiter.h"
@@ -33,7 +34,8 @@ struct ShardServices {
                 NetworkIndex::NestedChangeHandler handle_nested_change)
       : controller(context),
         index(context.state),
-        networks(context.state, std::move(handle_nested_change)),
+        networks(context.state, handle_nested_change),
+        bgp_policies(context.state, context.loop, std::move(handle_nested_change)),
         outbox(context.transport, context.store),
         work_queue(context.loop, std::bind_front(&ShardServices::get_tenant_name, this),
                    std::move(reconcile_tunnel), [this] { outbox.flush_messages(); }),
@@ -50,9 +52,10 @@ struct ShardServices {
   PlacementIndex index;
   WorkerSelector worker_selector{controller.state};
   NetworkIndex networks;
+  BgpPolicies bgp_policies;
   CommandOutbox outbox;
   WorkQueue work_queue;
-  MoveLimiter move_limiter{work_queue};
+  MoveLimiter move_limiter{controller.loop, work_queue};
   TimeoutPacer ike_timeout_pacer{controller.loop, work_queue, ike_timeout_interval};
   Pacer liveness_pacer{liveness_check_interval};
   Pacer deferred_write_pacer{deferred_write_interval};
@@ -62,9 +65,8 @@ struct ShardServices {
   ShardTelemetry telemetry;
   GatewayCredentials gateway_credentials{controller};
   RecordReplicator<proto::PlacementRecord> placements{controller, controller.state.placements,
-                                                      telemetry, CommitPriority::placement};
-  RecordReplicator<proto::SessionRecord> sessions{controller, controller.state.sessions, telemetry,
-                                                  CommitPriority::normal};
+                                                      telemetry};
+  RecordReplicator<proto::SessionRecord> sessions{controller, controller.state.sessions, telemetry};
 };
 
 // Valid for one call, so that a tunnel keeps no reference and no copy of a record.

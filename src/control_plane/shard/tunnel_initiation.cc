@@ -6,6 +6,19 @@
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
+namespace {
+
+// Returns the last endpoint of a device whose SAs the gateway has lost. A laptop never responds.
+std::optional<Endpoint> find_reconnection_peer(const TunnelRecords& records) {
+  const proto::TunnelRecord& tunnel = records.tunnel.record;
+  if (records.session.needs_reconnection() && !tunnel.has_remote_session() && !tunnel.is_deleted())
+    return to_endpoint(records.session.peer());
+  const proto::ReconnectionRecord* reconnection = find_reconnection(records.state, records.index);
+  if (reconnection == nullptr) return std::nullopt;
+  return to_endpoint(reconnection->peer());
+}
+
+}  // namespace
 
 void InitiationSchedule::schedule_attempt(TimePoint current_time, RandomSource& random) {
   if (start_time_ != no_deadline) return;
@@ -25,11 +38,11 @@ void InitiationSchedule::reset_backoff() {
 }
 
 std::optional<IpAddress> find_initiation_address(const TunnelRecords& records) {
+  if (records.tunnel.record.is_disabled()) return std::nullopt;
   const std::string& peer_address = records.tunnel.record.peer_address();
   if (!peer_address.empty()) return to_ip_address(peer_address);
-  const proto::ReconnectionRecord* reconnection = find_reconnection(records.state, records.index);
-  if (reconnection == nullptr) return std::nullopt;
-  return to_endpoint(reconnection->peer()).address;
+  const std::optional<Endpoint> peer = find_reconnection_peer(records);
+  return peer ? std::optional(peer->address) : std::nullopt;
 }
 
 Expected<InitiationPaths> get_initiation_paths(const TunnelContext& context) {
@@ -64,7 +77,7 @@ Expected<InitiationPaths> get_initiation_paths(const TunnelContext& context) {
   }
   if (!is_configured) {
     // A NAT forwards only the port that the device has used (RFC 7296, section 2.23).
-    const Endpoint peer = to_endpoint(find_reconnection(context.state, context.index)->peer());
+    const Endpoint peer = find_reconnection_peer(context).value();
     const ike::Path path{to_endpoint(group->nat_t_endpoint()), peer, /*is_nat_t_port=*/true};
     if (peer.port != ike_port) return InitiationPaths{path, path};
   }

@@ -37,16 +37,18 @@ void report_shared_psk(const TunnelContext& context, std::optional<bool>& was_sh
 TunnelLifecycle::TunnelLifecycle() : service_(std::in_place) {}
 
 TimePoint TunnelLifecycle::reconcile_records(const TunnelContext& context) {
-  const TimePoint standby_deadline = standby_.reconcile_records(context);
+  const TimePoint standby_deadline = standby_.reconcile_records(
+      context, service_ ? service_->session.get_committer().find_copied_proposal() : nullptr);
   if (removal_ || context.tunnel.record.is_deleted()) return remove_tunnel(context);
   report_route_change(context, service_->are_routes_withdrawn);
   report_shared_psk(context, service_->has_shared_psk);
   const TimePoint placement_deadline =
       service_->placement.reconcile_records(context, service_->session.has_held_datagrams());
   if (service_->placement.take_sa_set_failure()) service_->session.request_commit(context);
+  const TimePoint bgp_deadline = service_->session.get_bgp().reconcile_records(context);
   const TimePoint session_deadline = service_->session.reconcile_records(
       context, service_->placement.is_sa_set_installed(context));
-  return std::min({standby_deadline, placement_deadline, session_deadline,
+  return std::min({standby_deadline, placement_deadline, bgp_deadline, session_deadline,
                    service_->reconnection.reconcile_records(context)});
 }
 
@@ -90,9 +92,14 @@ void TunnelLifecycle::handle_steer_acknowledgement(const IncarnationId& frontend
   if (!removal_) service_->placement.handle_steer_acknowledgement(frontend, epoch);
 }
 
-void TunnelLifecycle::handle_ike_message(const TunnelContext& context,
+void TunnelLifecycle::handle_host_packet(const TunnelContext& context,
+                                         const proto::HostPacket& packet) {
+  if (!removal_) service_->session.get_bgp().handle_packet(context, packet);
+}
+
+bool TunnelLifecycle::handle_ike_message(const TunnelContext& context,
                                          const proto::ShardMessage& message) {
-  if (service_) service_->session.handle_message(context, message);
+  return service_ && service_->session.handle_message(context, message);
 }
 
 }  // namespace ipsecgw

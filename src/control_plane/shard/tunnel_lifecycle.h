@@ -25,7 +25,12 @@ class TunnelLifecycle {
   [[nodiscard]] bool handle_standby_status(const proto::TunnelStatus& status);
   void handle_record_response(const TunnelContext& context, const proto::RecordResponse& response);
   void handle_steer_acknowledgement(const IncarnationId& frontend, Epoch epoch);
-  void handle_ike_message(const TunnelContext& context, const proto::ShardMessage& message);
+  // As TunnelSession::handle_message().
+  [[nodiscard]] bool handle_ike_message(const TunnelContext& context,
+                                        const proto::ShardMessage& message);
+  // packet is from the device to an inside address. Its TCP checksum is unverified.
+  void handle_host_packet(const TunnelContext& context, const proto::HostPacket& packet);
+  [[nodiscard]] bool is_busy() const { return service_ && service_->session.is_busy(); }
   [[nodiscard]] TunnelStandby& get_standby() { return standby_; }
 
  private:

@@ -147,9 +147,8 @@ TimePoint TunnelPlacement::restart_acquire(const TunnelContext& context) {
 }
 
 TimePoint TunnelPlacement::command_target(const TunnelContext& context) {
-  CommandVersion version{
-      context.session.sa_set_version(),
-      context.services.networks.get_spec_revision(context, context.get_target_node())};
+  CommandVersion version{context.session.sa_set_version(),
+                         context.services.networks.get_spec_revision(context)};
   if (progress_.phase >= proto::TUNNEL_PHASE_ACTIVE && !progress_.is_takeover &&
       progress_.active_sa_set_version >= version.sa_set_version &&
       progress_.received_spec_revision >= version.spec_revision) {

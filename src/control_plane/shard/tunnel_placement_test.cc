@@ -124,6 +124,22 @@ TEST_F(TunnelPlacementTest, FailoverNamesTheWitnessesAndDoesNotWaitForTheStoredS
                           ::testing::Property(&proto::WitnessSet::generation, 22)));
 }
 
+TEST_F(TunnelPlacementTest, IdleTunnelReplacesAFailedStandbyWithoutANewAssignment) {
+  proto::NodeRecord spare_node = *state.nodes.find_record(get_worker(2).owner);
+  spare_node.mutable_node()->set_failure_domain("spare");
+  spare_node.mutable_node()->add_workers();
+  put_record(state.nodes, get_worker(2).owner, spare_node);
+  create_tunnels(1);
+  loop.run_for(10s);
+  ASSERT_EQ(to_worker_id(get_placement().standby()), get_worker(1));
+
+  set_owner_state(1, proto::OWNER_STATE_FAILED);
+  loop.run_for(3s);
+
+  EXPECT_TRUE(state.is_owner_active(to_owner_id(get_placement().standby().owner())));
+  EXPECT_TRUE(is_active_on(1, 0));
+}
+
 TEST_F(TunnelPlacementTest, FailoverStopsWaitingOnceASealedLedgerIsLost) {
   create_tunnels(1);
   nodes[0].is_seal_delayed = true;
@@ -256,6 +272,25 @@ TEST_F(TunnelPlacementTest, SuccessorAdoptsAMoveThatWasNeverStored) {
   EXPECT_TRUE(is_active_on(1, 0) && have_same_child(1, peer));
 }
 
+TEST_F(TunnelPlacementTest, SuccessorAsksOnlyANodeWithAnUnknownTenureForItsInventory) {
+  connect_tunnel(1);
+  set_store_reachable(0, false);
+  controllers[0]->state.placements.apply_unstored(
+      1, TunnelRecords::find(state, 1)->create_acquire(get_worker(2)));
+  loop.run_for(1s);
+  replace_controller();
+
+  for (const int index : {1, 2}) nodes[index].broadcast_digest(get_worker(index).owner);
+  loop.run_for(10ms);
+
+  const auto count_requests = [&](int index) {
+    return std::ranges::count_if(nodes[index].received_messages,
+                                 &proto::TunnelCommands::requests_inventory);
+  };
+  EXPECT_EQ(count_requests(1), 0);
+  EXPECT_EQ(count_requests(2), 1);
+}
+
 TEST_F(TunnelPlacementTest, NewControllerFailsNothingOverBeforeTheNodesHaveReported) {
   const TestPeer& peer = connect_tunnel(1);
   const TenureId lineage = get_placement().lineage();
@@ -282,6 +317,36 @@ TEST_F(TunnelPlacementTest, NewControllerFailsNothingOverBeforeTheNodesHaveRepor
   EXPECT_EQ(get_placement().lineage(), lineage);
   EXPECT_TRUE(is_active_on(1, 2) && have_same_child(1, peer));
 }
+
+// The parameter is whether the nodes' connections resume before a front end reports the failure.
+class PartitionEndTest : public TunnelPlacementTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(PartitionEndTest, ControllerDelaysFailoversFromItsOldPlacements) {
+  const auto send_statuses = [this] {
+    for (const std::size_t node : {0U, 1U, 2U})
+      nodes[node].broadcast_digest(get_worker(node).owner);
+    loop.run_for(10ms);
+  };
+  connect_tunnel(1);
+  const Epoch epoch = get_placement().epoch();
+  remove_standbys(0);
+  send_statuses();
+  set_store_reachable(0, false);
+  loop.run_for(2s);
+  if (GetParam()) send_statuses();
+  ClusterState& mirror = controllers[0]->state;
+  proto::NodeRecord record = *mirror.nodes.find_record(get_worker(0).owner);
+  record.set_state(proto::OWNER_STATE_FAILED);
+  nodes[0].is_paused = true;
+  mirror.nodes.apply_unstored(get_worker(0).owner, record);
+
+  loop.run_for(2s);
+  EXPECT_EQ(mirror.placements.find_record(1)->epoch(), epoch);
+  loop.run_for(2s);
+  EXPECT_GT(mirror.placements.find_record(1)->epoch(), epoch);
+}
+
+INSTANTIATE_TEST_SUITE_P(StatusOrder, PartitionEndTest, testing::Bool());
 
 TEST_F(TunnelPlacementTest, OutdatedControllerAcceptsNoHandshakeAndRevivesNoTunnel) {
   connect_tunnel(1);
@@ -345,6 +410,27 @@ TEST_F(TunnelPlacementTest, KeepsTheCountersOfAPredecessorUntilEveryFrontendStee
   loop.run_for(5s);
   EXPECT_EQ(nodes[2].tunnels[1].phase, proto::TUNNEL_PHASE_ACTIVE);
   EXPECT_EQ(nodes[0].tunnels[1].phase, proto::TUNNEL_PHASE_RELEASED);
+}
+
+TEST_F(TunnelPlacementTest, KeepsTheCountersOfAConfirmedTakeoverUntilTheTargetOfAMoveIsActive) {
+  create_tunnels(1);
+  nodes[2].is_paused = true;
+  assign_tunnel(1, 2, 1);
+  loop.run_for(10ms);
+  ASSERT_THAT(list_predecessors(), ElementsAre(get_worker(0)));
+  auto& takeover = nodes[1].tunnels[1] = nodes[0].tunnels[1];
+  *takeover.command.mutable_worker() = to_proto(get_worker(1));
+  takeover.fence = get_placement().epoch() - 1;
+  takeover.command.set_epoch(takeover.fence);
+
+  nodes[1].broadcast_status(nodes[1].get_status(1));
+  loop.run_for(10ms);
+  EXPECT_EQ(nodes[1].tunnels[1].phase, proto::TUNNEL_PHASE_ACTIVE);
+
+  takeover.phase = proto::TUNNEL_PHASE_RELEASED;  // The target has asked its rival.
+  nodes[2].is_paused = false;
+  EXPECT_TRUE(wait_until_active_on(1, 2));
+  EXPECT_EQ(nodes[1].tunnels[1].phase, proto::TUNNEL_PHASE_DISCARDED);
 }
 
 TEST_F(TunnelPlacementTest, ControllerWithAnOldAssignmentMovesNoTunnelBack) {

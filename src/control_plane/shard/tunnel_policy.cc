@@ -18,7 +18,8 @@ void set_session_policy(const TunnelRecords& records, ike::Policy& policy) {
   policy.ike.forces_encapsulation = group == nullptr || !group->accepts_raw_esp();
   policy.requests_missing_children = true;
   policy.peer_has_one_child = tunnel.has_remote_session();
-  policy.confirms_liveness = tunnel.route_priority() != 0;
+  policy.accepts_partial_coverage = has_bgp(tunnel);
+  policy.confirms_liveness = can_share_routes(tunnel);
   if (tunnel.is_deleted()) {
     policy.set_request_timeout(session_closing_timeout);
   } else if (tunnel.dpd_timeout_seconds() != 0) {

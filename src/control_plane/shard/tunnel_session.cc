@@ -37,11 +37,19 @@ void report_discarded_session(const TunnelContext& context, const Error& error) 
 
 }  // namespace
 
-void TunnelSession::handle_message(const TunnelContext& context,
+bool TunnelSession::handle_message(const TunnelContext& context,
                                    const proto::ShardMessage& message) {
   if (message.has_session_probe()) {
     if (!probe_) probe_ = std::make_unique<ClientProbe>();
-    return probe_->add_request(message.session_probe());
+    probe_->add_request(message.session_probe());
+    return false;
+  }
+  // A device does not retry after AUTHENTICATION_FAILED, so it gets no answer.
+  if (context.tunnel.record.is_disabled() && !message.half_open_sa().empty()) {
+    context.services.telemetry.get_event_log().record_event(
+        context.tunnel.record, "tunnel_disabled", "the device tried to connect",
+        /*is_authenticated=*/true);
+    return false;
   }
   Expected<Step> step = create_message_step(context, message);
   if (!step) {
@@ -49,11 +57,26 @@ void TunnelSession::handle_message(const TunnelContext& context,
                                                 {.kind = ike::EventKind::negotiation_failed,
                                                  .initiator = ike::Side::peer,
                                                  .reason = step.error().message});
-    return;
+    return false;
   }
   last_ingress_frontend_ = to_incarnation_id(message.datagram().frontend());
   step->is_message = true;
-  queue_step(context, std::move(*step));
+  if (!step->may_be_liveness_check || !is_idle(context)) {
+    queue_step(context, std::move(*step));
+    return false;
+  }
+  run_step(context, std::move(*step));
+  if (unapplied_effects_->must_store || unapplied_effects_->must_install) return false;
+  apply_effects(context, *std::exchange(unapplied_effects_, std::nullopt));
+  context.services.work_queue.advance_deadline(context.index, get_timeout_deadline(context));
+  return true;
+}
+
+bool TunnelSession::is_idle(const TunnelContext& context) const {
+  return session_ && queued_steps_.empty() && !unapplied_effects_ && !probe_ &&
+         !is_output_delayed() && !context.tunnel.record.is_deleted() &&
+         base_record_id_ == context.session.state_id() && committer_.is_record_confirmed(context) &&
+         policy_revision_ >= context.services.networks.get_policy_revision(context);
 }
 
 Expected<TunnelSession::Step> TunnelSession::create_message_step(
@@ -76,6 +99,8 @@ Expected<TunnelSession::Step> TunnelSession::create_message_step(
       select_initiator_identity(context, refusal_count_, *step.policy);
       step.may_need_key_exchange = true;  // A signature costs as much.
     }
+    step.may_be_liveness_check =
+        !header.is_response && header.exchange_type == ike::ExchangeType::informational;
     step.is_fragment = ike::find_fragment_position(datagram.payload).has_value();
     step.function = [datagram = std::move(datagram)](auto& session, const auto& step_context) {
       return session.handle_datagram(step_context, datagram);
@@ -156,12 +181,15 @@ TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is
   queue_distrusted_sa_removal(context);
   queue_policy_change(context);
   queue_group_change(context);
-  // The device may have deleted the SAs of an outdated record.
-  if (committer_.take_record_loss()) liveness_.record_silence(context.current_time, 0s);
+  if (committer_.take_record_loss()) {
+    queued_steps_.push_front({&ike::Session::verify_children});
+    bgp_.handle_record_loss();
+  }
   if (liveness_.start_check(context.current_time, context.services.liveness_pacer)) {
     queue_step(context, {&ike::Session::check_liveness});
   }
   queue_deletion(context);
+  queue_reset(context);
   queue_probe(context);
   queue_timeout_if_due(context);
 
@@ -178,6 +206,7 @@ TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is
     }
   }
 
+  if (bgp_.find_proposal() != nullptr && !is_output_delayed()) request_commit(context);
   const bool is_proposal_delayed =
       uncommitted_record_id_ && context.current_time < next_proposal_time_;
   if (uncommitted_record_id_ && committer_.get_proposed_id() == 0 && !is_proposal_delayed) {
@@ -233,9 +262,22 @@ void TunnelSession::queue_distrusted_sa_removal(const TunnelContext& context) {
 }
 
 void TunnelSession::queue_deletion(const TunnelContext& context) {
-  if (!context.tunnel.record.is_deleted() || is_step_running_) return;
+  const proto::TunnelRecord& tunnel = context.tunnel.record;
+  if ((!tunnel.is_deleted() && !tunnel.is_disabled()) || is_step_running_) return;
   if (!session_) restore_session(context);
   if (session_->get_path()) queued_steps_.push_front({&ike::Session::delete_all_sas});
+}
+
+void TunnelSession::queue_reset(const TunnelContext& context) {
+  const std::uint64_t count = context.tunnel.record.reset_count();
+  if (!reset_count_) {
+    reset_count_ = context.session.local_ike_spis().empty() ? count : context.session.reset_count();
+  }
+  if (reset_count_ >= count || is_step_running_) return;
+  queued_steps_.push_front({[this, count](auto& session, const auto& step_context) {
+    reset_count_ = count;
+    return session.delete_all_sas(step_context);
+  }});
 }
 
 void TunnelSession::queue_probe(const TunnelContext& context) {
@@ -360,6 +402,11 @@ bool TunnelSession::is_output_delayed() const {
 TimePoint TunnelSession::get_timeout_deadline(const TunnelContext& context) const {
   // While a commit or the node delays a request, the peer must not be declared dead for it.
   if (is_output_delayed()) return no_deadline;
+  // Only the owner knows whether the record is current, and so whether its message IDs are unused.
+  if (!context.tunnel.record.is_deleted() && !context.session.local_ike_spis().empty() &&
+      !committer_.is_record_confirmed(context)) {
+    return no_deadline;
+  }
   // The request that replaces a lost child names a lineage, which is final only on activation.
   if (context.placement != nullptr && !context.placement->is_active() &&
       context.session.child_sa_count() == 0 && !context.session.local_ike_spis().empty()) {
@@ -390,6 +437,7 @@ void TunnelSession::track_record(const TunnelContext& context) {
   unapplied_effects_.reset();
   held_datagrams_.clear();
   policy_revision_ = 0;
+  reset_count_.reset();
   frontend_group_.clear();
 }
 
@@ -404,6 +452,16 @@ void TunnelSession::restore_session(const TunnelContext& context) {
     context.services.work_queue.add_ready(context.index);
   }
   session_ = std::make_unique<ike::Session>(std::move(*session));
+  lineage_ = context.session.lineage();
+}
+
+void TunnelSession::track_lineage(const TunnelContext& context) {
+  TenureId lineage = committer_.get_owner_lineage();
+  if (lineage == 0) lineage = context.get_child_origin().lineage;
+  if (std::exchange(lineage_, lineage) != lineage && !context.session.local_ike_spis().empty() &&
+      !context.tunnel.record.is_deleted()) {
+    session_->mark_outdated();
+  }
 }
 
 void TunnelSession::request_commit(const TunnelContext& context) {
@@ -416,11 +474,14 @@ void TunnelSession::propose_session(const TunnelContext& context) {
   Expected<SessionUpdate> update = create_session_update(
       context, *session_,
       {.record_id = *uncommitted_record_id_,
+       .bgp = bgp_.find_proposal(),
        .min_version = std::max(committer_.get_owner_version() + 1, min_serial_number_),
        .handshake_revision =
            uncommitted_handshake_revision_.value_or(get_handshake_revision(context)),
        .policy_revision = policy_revision_,
-       .frontend_group = sa_group_});
+       .frontend_group = sa_group_,
+       .lineage = lineage_,
+       .reset_count = reset_count_.value_or(context.session.reset_count())});
   if (update) {
     next_proposal_time_ = context.services.large_write_limiter.charge_write(
         context.tunnel.record.tenant(), update->record.ByteSizeLong(), context.current_time);
@@ -435,6 +496,7 @@ void TunnelSession::propose_session(const TunnelContext& context) {
 
 void TunnelSession::run_step(const TunnelContext& context, Step step) {
   if (!session_) restore_session(context);
+  track_lineage(context);
   if (step.is_message) {
     if (uncommitted_message_steps_.size() == max_backlog_size)
       uncommitted_message_steps_.pop_front();

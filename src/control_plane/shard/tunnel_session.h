@@ -10,6 +10,7 @@
 #include "control_plane/shard/liveness_schedule.h"
 #include "control_plane/shard/remote_access/client_probe.h"
 #include "control_plane/shard/session_committer.h"
+#include "control_plane/shard/tunnel_bgp.h"
 #include "control_plane/shard/tunnel_context.h"
 #include "control_plane/shard/tunnel_initiation.h"
 
@@ -27,16 +28,22 @@ class TunnelSession {
   // crash of the whole cluster, the stored IKE SAs then agree with the devices'.
   static constexpr Duration store_timeout = 500ms;
 
-  // Each queues steps for reconcile_records().
-  void handle_message(const TunnelContext& context, const proto::ShardMessage& message);
+  // Returns true if it has answered a liveness check, which needs no reconcile_records().
+  [[nodiscard]] bool handle_message(const TunnelContext& context,
+                                    const proto::ShardMessage& message);
+  // Queues steps for reconcile_records().
   void handle_status(const TunnelContext& context, const proto::TunnelStatus& status);
   // Makes reconcile_records() commit the session, which also replaces an unreadable record.
   void request_commit(const TunnelContext& context);
   [[nodiscard]] SessionCommitter& get_committer() { return committer_; }
+  // reconcile_records() commits its proposals.
+  [[nodiscard]] TunnelBgp& get_bgp() { return bgp_; }
 
   // Runs the queued steps and the timeout, commits the result, and sends the datagrams that may
   // leave. If the tunnel is deleted, it deletes the IKE SAs. Returns the time of the next timeout.
   [[nodiscard]] TimePoint reconcile_records(const TunnelContext& context, bool is_sa_set_installed);
+  // Whether a step's result or a datagram would be lost with this object.
+  [[nodiscard]] bool is_busy() const { return is_output_delayed() || !queued_steps_.empty(); }
   [[nodiscard]] bool has_held_datagrams() const { return !held_datagrams_.empty(); }
 
   // Tells the peer, without storing anything, that the tunnel is deleted. The session
@@ -50,6 +57,7 @@ class TunnelSession {
     std::optional<ike::Policy> policy;         // The default is create_ike_policy().
     std::optional<Revision> sa_init_revision;  // Set, with policy, if it accepts a handshake.
     bool is_fragment = false;
+    bool may_be_liveness_check = false;
     bool is_message = false;               // From the peer.
     std::optional<SaOrigin> child_origin;  // The default is that of the records.
   };
@@ -70,9 +78,12 @@ class TunnelSession {
   [[nodiscard]] Expected<Step> create_message_step(const TunnelContext& context,
                                                    const proto::ShardMessage& message) const;
   void queue_step(const TunnelContext& context, Step step);
+  // Whether nothing is queued, running or uncommitted, and session_ is of the owner's record.
+  [[nodiscard]] bool is_idle(const TunnelContext& context) const;
   void queue_lost_child_removal(const TunnelContext& context);
   void queue_distrusted_sa_removal(const TunnelContext& context);
   void queue_deletion(const TunnelContext& context);
+  void queue_reset(const TunnelContext& context);
   void queue_probe(const TunnelContext& context);
   void queue_policy_change(const TunnelContext& context);
   void queue_group_change(const TunnelContext& context);
@@ -87,6 +98,8 @@ class TunnelSession {
 
   void track_record(const TunnelContext& context);
   void restore_session(const TunnelContext& context);
+  // Marks the session as outdated if its owner has started a lineage.
+  void track_lineage(const TunnelContext& context);
   void propose_session(const TunnelContext& context);
   void run_step(const TunnelContext& context, Step step);
   void apply_effects(const TunnelContext& context, ike::Effects effects);
@@ -114,9 +127,12 @@ class TunnelSession {
   std::optional<TimePoint> store_deadline_;  // Of held_datagrams_.
   SessionCommitter committer_;
   TimePoint next_proposal_time_;
+  TunnelBgp bgp_;
 
   Revision policy_revision_ = 0;  // The spec revision that session_ reflects, or a later one.
-  std::uint64_t min_serial_number_ = 0;  // Above the deletion watermark of the worker.
+  TenureId lineage_ = 0;          // The one that session_ reflects.
+  std::optional<std::uint64_t> reset_count_;  // The tunnel's that session_ reflects.
+  std::uint64_t min_serial_number_ = 0;       // Above the deletion watermark of the worker.
   InitiationSchedule initiation_;
   std::shared_ptr<const InitiationLimiter::TokenRequest> token_request_;
   unsigned refusal_count_ = 0;  // Of the gateway's IKE_AUTH requests, by the peer.

@@ -299,7 +299,14 @@ TEST_F(TunnelSessionTest, ReplacesAChildOnceThatIsNegotiatedWhileNoNodeIsActive)
   set_owner_state(1, proto::OWNER_STATE_ACTIVE);
   loop.run_for(1min);
   EXPECT_TRUE(have_same_child(1, peer));
-  EXPECT_EQ(peer.received_datagrams.size(), 4);
+  // The handshake's two, the liveness check of a new lineage, the rekey and the deletion.
+  EXPECT_EQ(peer.received_datagrams.size(), 5);
+}
+
+bool has_rekey_request(const TestPeer& peer) {
+  return std::ranges::any_of(peer.received_datagrams, [](const ike::Datagram& datagram) {
+    return ike::parse_header(datagram.payload)->exchange_type == ike::ExchangeType::create_child_sa;
+  });
 }
 
 TEST_F(TunnelSessionTest, PacesTheReplacementOfLostChildren) {
@@ -308,9 +315,7 @@ TEST_F(TunnelSessionTest, PacesTheReplacementOfLostChildren) {
   fail_node(0);
   set_owner_state(0, proto::OWNER_STATE_LOST);
   loop.run_for(ShardServices::ike_timeout_interval * tunnel_count / 2);
-  const auto started_count = std::count_if(peers.begin(), peers.end(), [](const TestPeer& peer) {
-    return peer.received_datagrams.size() > 2;
-  });
+  const auto started_count = std::count_if(peers.begin(), peers.end(), has_rekey_request);
   EXPECT_GT(started_count, 0);
   EXPECT_LE(started_count, tunnel_count / 2);
   for (TunnelIndex index = 1; index <= tunnel_count; ++index) {
@@ -329,9 +334,8 @@ TEST_F(TunnelSessionTest, ReplacesTheLostChildOfTheBusiestTunnelFirst) {
   put_record(state.traffic, 0U, traffic);
   fail_node(0);
   set_owner_state(0, proto::OWNER_STATE_LOST);
-  const auto has_request = [](const TestPeer& peer) { return peer.received_datagrams.size() > 2; };
-  ASSERT_TRUE(loop.run_until([&] { return has_request(peers.back()); }, 1s));
-  EXPECT_LT(std::count_if(peers.begin(), peers.end(), has_request), tunnel_count / 5);
+  ASSERT_TRUE(loop.run_until([&] { return has_rekey_request(peers.back()); }, 1s));
+  EXPECT_LT(std::count_if(peers.begin(), peers.end(), has_rekey_request), tunnel_count / 5);
 }
 
 TEST_F(TunnelSessionTest, ClosesTheSasIfThePeerRefusesTheRekeyOfAnExpiredOne) {

@@ -5,9 +5,10 @@
 
 namespace ipsecgw {
 
-TimePoint TunnelStandby::reconcile_records(const TunnelContext& context) {
-  const proto::NodeDescriptor* node = context.find_standby_node();
-  const bool needs_copy = node != nullptr && context.session.sa_set_version() != 0 &&
+TimePoint TunnelStandby::reconcile_records(const TunnelContext& context,
+                                           const proto::SaSet* proposal) {
+  const bool needs_copy = context.find_standby_node() != nullptr &&
+                          context.session.sa_set_version() != 0 &&
                           !context.tunnel.record.is_deleted();
   const WorkerId worker = needs_copy ? to_worker_id(context.placement->standby()) : WorkerId{};
   const Epoch epoch = needs_copy ? get_standby_epoch(*context.placement) : 0;
@@ -22,13 +23,13 @@ TimePoint TunnelStandby::reconcile_records(const TunnelContext& context) {
 
   const CopyVersion version{
       context.session.sa_set_version(),
-      std::max(context.services.networks.get_spec_revision(context, *node), min_revision_)};
+      std::max(context.services.networks.get_spec_revision(context), min_revision_)};
   if (std::exchange(required_, version) != version) {
     const Duration phase = context.current_time.time_since_epoch() % batch_interval;
     schedule_ = ResendSchedule(context.current_time - phase + batch_interval);
   }
   if (!is_copy_outdated()) return no_deadline;
-  if (schedule_.start_attempt(context.current_time)) send_standby_copy(context);
+  if (schedule_.start_attempt(context.current_time)) send_standby_copy(context, proposal);
   return schedule_.get_deadline();
 }
 

@@ -12,7 +12,9 @@ class TunnelStandby {
   static constexpr Duration batch_interval = 50ms;
 
   // Sends the copy if it is due, and wipes one that is obsolete. Returns the time of the next send.
-  [[nodiscard]] TimePoint reconcile_records(const TunnelContext& context);
+  // A copy includes proposal, unless that is null, because the owner may commit it at any time.
+  [[nodiscard]] TimePoint reconcile_records(const TunnelContext& context,
+                                            const proto::SaSet* proposal);
   // Returns whether status shows that a confirmed copy is gone, which needs reconcile_records().
   [[nodiscard]] bool handle_status(const proto::TunnelStatus& status);
 

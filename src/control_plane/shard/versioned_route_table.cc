@@ -70,6 +70,7 @@ std::string VersionedRouteTable::serialize_changes(Revision base_revision) const
     proto::RouteEntry& entry = *message.add_entries();
     *entry.mutable_prefix() = to_proto(prefix);
     entry.mutable_tunnel_indexes()->Add(target.tunnel_indexes.begin(), target.tunnel_indexes.end());
+    entry.set_is_shared(target.is_shared);
     if (target.next_hop != NextHop{}) {
       *entry.mutable_vtep() = to_proto(target.next_hop.vtep);
       entry.set_router_mac(to_proto(target.next_hop.router_mac));

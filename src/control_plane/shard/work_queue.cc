@@ -13,6 +13,11 @@ constexpr Duration max_timer_delay = 1s;
 // run, so one step in overdue_step_interval goes to a tunnel that is this long overdue.
 constexpr Duration max_overdue_time = 100ms;
 constexpr std::size_t overdue_step_interval = 4;
+// By turns alone, a tunnel would wait for the product of its tenant's ready tunnels and the number
+// of busy tenants. So one ready step in oldest_step_interval goes to the oldest ready tunnel, if
+// that has waited for more than this many steps.
+constexpr std::uint64_t max_ready_step_count = 1024;
+constexpr std::uint64_t oldest_step_interval = 4;
 
 }  // namespace
 
@@ -28,7 +33,8 @@ void WorkQueue::add_ready(TunnelIndex tunnel_index) {
     if (ready_queue_.empty()) last_rounds_by_tenant_.clear();
     std::uint64_t& round = last_rounds_by_tenant_[std::string(get_tenant_(tunnel_index))];
     round = std::max(round, current_round_) + 1;
-    ready_queue_.emplace(round, tunnel_index);
+    ready_queue_.emplace(round, ++arrival_count_);
+    ready_tunnels_[arrival_count_] = {tunnel_index, round, ready_step_count_};
   }
   schedule_batch();
 }
@@ -36,6 +42,12 @@ void WorkQueue::add_ready(TunnelIndex tunnel_index) {
 void WorkQueue::set_deadline(TunnelIndex tunnel_index, TimePoint deadline) {
   store_deadline(tunnel_index, deadline);
   schedule_batch();
+}
+
+void WorkQueue::advance_deadline(TunnelIndex tunnel_index, TimePoint deadline) {
+  const auto present = deadlines_.find(tunnel_index);
+  if (present == deadlines_.end() || deadline < present->second)
+    set_deadline(tunnel_index, deadline);
 }
 
 void WorkQueue::store_deadline(TunnelIndex tunnel_index, TimePoint deadline) {
@@ -47,14 +59,23 @@ void WorkQueue::store_deadline(TunnelIndex tunnel_index, TimePoint deadline) {
   deadline_queue_.emplace(deadline, tunnel_index);
 }
 
-std::optional<TunnelIndex> WorkQueue::take_next_tunnel(TimePoint current_time) {
-  if (!ready_queue_.empty()) {
-    const auto [round, tunnel_index] = *ready_queue_.begin();
-    ready_queue_.erase(ready_queue_.begin());
-    current_round_ = round;
-    ready_set_.erase(tunnel_index);
-    return tunnel_index;
+TunnelIndex WorkQueue::take_ready_tunnel() {
+  auto entry = ready_tunnels_.begin();
+  ++ready_step_count_;
+  if (ready_step_count_ % oldest_step_interval != 0 ||
+      ready_step_count_ - entry->second.arrival_step <= max_ready_step_count) {
+    current_round_ = ready_queue_.begin()->first;
+    entry = ready_tunnels_.find(ready_queue_.begin()->second);
   }
+  const ReadyTunnel tunnel = entry->second;
+  ready_queue_.erase({tunnel.round, entry->first});
+  ready_tunnels_.erase(entry);
+  ready_set_.erase(tunnel.index);
+  return tunnel.index;
+}
+
+std::optional<TunnelIndex> WorkQueue::take_next_tunnel(TimePoint current_time) {
+  if (!ready_queue_.empty()) return take_ready_tunnel();
   if (deadline_queue_.empty() || deadline_queue_.begin()->first > current_time) return std::nullopt;
   return deadline_queue_.begin()->second;
 }

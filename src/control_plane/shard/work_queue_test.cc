@@ -70,5 +70,47 @@ TEST_F(WorkQueueTest, DeadlineInThePastCausesNoBusyLoop) {
   EXPECT_THAT(handled_tunnels, ElementsAre(1, 1));
 }
 
+// Each step makes its tunnel ready again, so the queue never empties. The tunnels below
+// large_tunnel_count have one tenant, and each other one has its own.
+struct SaturatedWorkQueue {
+  SaturatedWorkQueue(TunnelIndex large_tunnel_count, TunnelIndex small_tenant_count)
+      : large_count(large_tunnel_count), last_steps(large_tunnel_count + small_tenant_count) {
+    for (TunnelIndex index = 0; index < last_steps.size(); ++index) {
+      tenants.push_back(index < large_count ? "large" : std::to_string(index));
+    }
+    for (TunnelIndex index = 0; index < last_steps.size(); ++index) queue.add_ready(index);
+    loop.run_for(0s);
+  }
+
+  TimePoint run_step(TunnelIndex index) {
+    ++step_count;
+    const std::size_t wait = step_count - std::exchange(last_steps[index], step_count);
+    std::size_t& max_wait = index < large_count ? max_large_wait : max_small_wait;
+    max_wait = std::max(max_wait, wait);
+    if (step_count < 100'000) queue.add_ready(index);
+    return no_deadline;
+  }
+
+  TunnelIndex large_count;
+  std::vector<std::size_t> last_steps;
+  std::vector<std::string> tenants;
+  std::size_t step_count = 0;
+  std::size_t max_large_wait = 0;  // Both are in steps.
+  std::size_t max_small_wait = 0;
+  VirtualEventLoop loop;
+  WorkQueue queue{loop, [this](TunnelIndex index) -> std::string_view { return tenants[index]; },
+                  std::bind_front(&SaturatedWorkQueue::run_step, this), [] {}};
+};
+
+TEST(WorkQueueFairnessTest, ManySmallTenantsDoNotStarveALargeOne) {
+  const SaturatedWorkQueue run(/*large_tunnel_count=*/500, /*small_tenant_count=*/1000);
+  EXPECT_LE(run.max_large_wait, 5 * 1500);
+}
+
+TEST(WorkQueueFairnessTest, LargeTenantGetsAtMostAQuarterOfTheStepsBeyondItsTurns) {
+  const SaturatedWorkQueue run(/*large_tunnel_count=*/20'000, /*small_tenant_count=*/29);
+  EXPECT_LE(run.max_small_wait, 30 * 4 / 3 + 2);
+}
+
 }  // namespace
 }  // namespace ipsecgw

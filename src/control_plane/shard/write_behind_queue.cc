@@ -5,8 +5,8 @@ namespace ipsecgw {
 template <typename Record>
 WriteBehindQueue<Record>::WriteBehindQueue(ControllerContext& context,
                                            const Table<TunnelIndex, Record>& table,
-                                           ShardTelemetry& telemetry, CommitPriority priority)
-    : context_(context), table_(table), telemetry_(telemetry), priority_(priority) {
+                                           ShardTelemetry& telemetry)
+    : context_(context), table_(table), telemetry_(telemetry) {
   subscription_ =
       table.add_listener([this](TunnelIndex index, const auto* /*previous*/, const auto* current) {
         if (current == nullptr || !current->is_unstored || !held_shards_[get_shard_index(index)]) {
@@ -49,8 +49,7 @@ void WriteBehindQueue<Record>::start_write(TunnelIndex index) {
       !written_indexes_.insert(index).second) {
     return;
   }
-  Transaction transaction{.conditions = {context_.state.tunnels.get_condition(index)},
-                          .priority = priority_};
+  Transaction transaction{.conditions = {context_.state.tunnels.get_condition(index)}};
   table_.add_put(transaction, index, entry->record);
   const auto handle_outcome = [this, index](CommitOutcome outcome) {
     telemetry_.count_commit(outcome);

@@ -19,7 +19,7 @@ class WriteBehindQueue {
 
   // Every reference must outlive this object.
   WriteBehindQueue(ControllerContext& context, const Table<TunnelIndex, Record>& table,
-                   ShardTelemetry& telemetry, CommitPriority priority);
+                   ShardTelemetry& telemetry);
 
   void set_shard_held(ShardIndex shard_index, bool is_held);
 
@@ -31,7 +31,6 @@ class WriteBehindQueue {
   ControllerContext& context_;
   const Table<TunnelIndex, Record>& table_;
   ShardTelemetry& telemetry_;
-  CommitPriority priority_;
   std::bitset<shard_count> held_shards_;
   bool has_new_shard_ = false;
   absl::btree_set<TunnelIndex> waiting_indexes_;

@@ -2,9 +2,8 @@
 
 #include <algorithm>
 
-#include "control_plane/store/damaged_records.h"
-#include "shared/common/log.h"
-#include "shared/common/text.h"
+#include "control_plane/store/route_edits.h"
+#include "control_plane/store/table_definitions.h"
 
 namespace ipsecgw {
 namespace {
@@ -12,6 +11,13 @@ namespace {
 bool is_named(const proto::NetworkRecord& network) { return !network.tenant().empty(); }
 bool is_named(const proto::RemoteEndpointRecord& /*endpoint*/) { return true; }
 bool is_named(const proto::TunnelRecord& tunnel) { return !tunnel.is_deleted(); }
+
+template <typename Record>
+void count_references(OwnerReferences& references, const Stored<Record>* previous,
+                      const Stored<Record>* current) {
+  if (current != nullptr) references.count_references(current->record, 1);
+  if (previous != nullptr) references.count_references(previous->record, -1);
+}
 
 auto make_name_indexer(std::map<QualifiedName, std::uint32_t>& index) {
   return [&index](std::uint32_t key, const auto* previous, const auto* current) {
@@ -37,112 +43,6 @@ bool parse_key(std::string_view text, QualifiedName& key) {
   return true;
 }
 
-template <typename Key, typename Record>
-Table<Key, Record>::Table(std::string_view name, Listener indexer)
-    : prefix_(get_table_prefix(name)), indexer_(std::move(indexer)) {}
-
-template <typename Key, typename Record>
-auto Table<Key, Record>::read_entry(const Key& key, const StoreEvent& event)
-    -> Expected<std::optional<Entry>> {
-  damaged_keys_.erase(key);
-  if (!event.value) return std::nullopt;
-  Entry entry{Record(), event.create_revision, event.mod_revision};
-  const RecordStatus status = decode_record(event.key, *event.value, entry.record);
-  if (status == RecordStatus::intact && is_usable_record(key, entry.record)) return entry;
-  if (status == RecordStatus::later_format) {
-    return make_error(ErrorCode::internal,
-                      "record '{}' has a store format after {:d}; upgrade this process", event.key,
-                      store_format);
-  }
-  if (event.key == cluster_record_key) {
-    return make_error(ErrorCode::internal, "record '{}' is damaged; run `ipsecgw store restore`",
-                      event.key);
-  }
-  log_error("store record {key} of revision {revision} is damaged, and is not used",
-            quote_text(event.key), event.mod_revision);
-  damaged_keys_[key] = event.mod_revision;
-  entry.record.Clear();
-  entry.is_damaged = true;
-  if (fill_substitute(key, event.mod_revision, entry.record)) return entry;
-  return std::nullopt;
-}
-
-template <typename Key, typename Record>
-Expected<void> Table<Key, Record>::apply_event(const StoreEvent& event) {
-  Key key{};
-  if (!parse_key(std::string_view(event.key).substr(prefix_.size()), key)) {
-    log_warning("ignoring the malformed store key {key}", quote_text(event.key));
-    return {};
-  }
-  ASSIGN_OR_RETURN(std::optional<Entry> current, read_entry(key, event));
-  if constexpr (is_mergeable_record<Record>) {
-    if (current && unstored_keys_.contains(key)) {
-      if (std::optional<Record> merged = merge_unstored(*find_record(key), &current->record)) {
-        current = Entry{std::move(*merged), current->create_revision, current->mod_revision,
-                        /*is_damaged=*/false, /*is_unstored=*/true};
-      }
-    }
-  }
-  replace_entry(key, std::move(current));
-  return {};
-}
-
-template <typename Key, typename Record>
-bool Table<Key, Record>::apply_unstored(const Key& key,
-                                        const Record& record) requires is_mergeable_record<Record> {
-  const Entry* previous = find_entry(key);
-  std::optional<Record> merged = merge_unstored(record, find_record(key));
-  if (!merged) return false;
-  replace_entry(key,
-                Entry{std::move(*merged), previous != nullptr ? previous->create_revision : 0,
-                      get_condition(key).mod_revision, /*is_damaged=*/false, /*is_unstored=*/true});
-  notify_listeners();
-  return true;
-}
-
-template <typename Key, typename Record>
-void Table<Key, Record>::replace_entry(const Key& key, std::optional<Entry> current) {
-  if (current && current->is_unstored) {
-    unstored_keys_.insert(key);
-  } else {
-    unstored_keys_.erase(key);
-  }
-  auto previous = entries_.extract(key);
-  if (!current && previous.empty()) return;
-  const Change& change = changes_.emplace_back(Change{key, std::move(previous)});
-  if (current) {
-    const Entry& entry = entries_.emplace(key, std::move(*current)).first->second;
-    if constexpr (has_hash_index) hash_index_[key] = &entry;
-  } else if constexpr (has_hash_index) {
-    hash_index_.erase(key);
-  }
-  if (indexer_) indexer_(key, change.get_previous(), find_entry(key));
-}
-
-template <typename Key, typename Record>
-void Table<Key, Record>::abandon_unstored(const Key& key) {
-  if (unstored_keys_.erase(key) != 0) abandoned_keys_.push_back(key);
-}
-
-template <typename Key, typename Record>
-void Table<Key, Record>::erase_abandoned_entries() {
-  for (const Key& key : std::exchange(abandoned_keys_, {})) {
-    const Entry* entry = find_entry(key);
-    if (entry != nullptr && entry->is_unstored) replace_entry(key, std::nullopt);
-  }
-}
-
-template <typename Key, typename Record>
-void Table<Key, Record>::plan_damage_removal(std::vector<Transaction>& transactions) const {
-  for (const auto& [key, revision] : damaged_keys_) {
-    if (const Record* substitute = find_record(key)) {
-      add_put(transactions.emplace_back(), key, *substitute);
-    } else {
-      add_delete(transactions.emplace_back(), key);
-    }
-  }
-}
-
 template bool Table<OwnerId, proto::NodeRecord>::apply_unstored(const OwnerId&,
                                                                 const proto::NodeRecord&);
 template bool Table<TunnelIndex, proto::PlacementRecord>::apply_unstored(
@@ -151,7 +51,13 @@ template bool Table<TunnelIndex, proto::SessionRecord>::apply_unstored(const Tun
                                                                        const proto::SessionRecord&);
 
 ClusterState::ClusterState()
-    : networks("networks", make_name_indexer(networks_by_name_)),
+    : networks("networks",
+               [this](Vni vni, const auto* previous, const auto* current) {
+                 make_name_indexer(networks_by_name_)(vni, previous, current);
+                 edited_networks_.erase(vni);
+               }),
+      route_edits("route_edits",
+                  [this](Vni vni, const auto*... /*entries*/) { edited_networks_.erase(vni); }),
       tunnels("tunnels",
               [this](TunnelIndex index, const auto* previous, const auto* current) {
                 make_name_indexer(tunnels_by_name_)(index, previous, current);
@@ -164,9 +70,14 @@ ClusterState::ClusterState()
                 }
               }),
       assignments("assignments",
-                  [this](TunnelIndex index, const auto* /*previous*/, const auto* current) {
+                  [this](TunnelIndex index, const auto* previous, const auto* current) {
+                    count_references(owner_references_, previous, current);
                     if (current == nullptr) placements.abandon_unstored(index);
                   }),
+      placements("placements",
+                 [this](TunnelIndex /*index*/, const auto*... entries) {
+                   count_references(owner_references_, entries...);
+                 }),
       endpoints("endpoints", make_name_indexer(endpoints_by_name_)) {
   tables_ = {&cluster,
              &leases,
@@ -179,6 +90,7 @@ ClusterState::ClusterState()
              &gateway_authority,
              &tenants,
              &networks,
+             &route_edits,
              &retired_vnis,
              &tunnels,
              &assignments,
@@ -197,20 +109,27 @@ ClusterState::ClusterState()
              &audit_log,
              &traffic,
              &pool_load,
+             &load_history,
+             &frontend_settings,
              &free_capacity,
              &transfer_groups,
              &expected_nodes,
              &expected_frontends,
              &deleted_tunnels,
+             &connection_logs,
              &usage_index,
              &usage_status};
+  for (TableUpdater* table : tables_) tables_by_prefix_[table->get_prefix()] = table;
+}
+
+TableUpdater* ClusterState::find_table(std::string_view store_key) const {
+  const auto position = tables_by_prefix_.find(find_table_prefix(store_key));
+  return position == tables_by_prefix_.end() ? nullptr : position->second;
 }
 
 Revision ClusterState::find_revision(std::string_view store_key) const {
-  for (const TableUpdater* table : tables_) {
-    if (store_key.starts_with(table->get_prefix())) return table->find_revision(store_key);
-  }
-  return 0;
+  const TableUpdater* table = find_table(store_key);
+  return table == nullptr ? 0 : table->find_revision(store_key);
 }
 
 Expected<void> ClusterState::apply_update(const StoreUpdate& update) {
@@ -219,11 +138,8 @@ Expected<void> ClusterState::apply_update(const StoreUpdate& update) {
     if (event.key.starts_with(tunnels.get_prefix())) RETURN_IF_ERROR(tunnels.apply_event(event));
   }
   for (const StoreEvent& event : update.events) {
-    for (TableUpdater* table : tables_) {
-      if (table != &tunnels && event.key.starts_with(table->get_prefix())) {
-        RETURN_IF_ERROR(table->apply_event(event));
-      }
-    }
+    TableUpdater* table = find_table(event.key);
+    if (table != nullptr && table != &tunnels) RETURN_IF_ERROR(table->apply_event(event));
   }
   placements.erase_abandoned_entries();
   sessions.erase_abandoned_entries();
@@ -239,10 +155,42 @@ std::vector<Transaction> ClusterState::plan_damage_removal() const {
   return transactions;
 }
 
+std::vector<StoreEvent> ClusterState::export_records(std::string_view previous_key,
+                                                     std::size_t byte_count) const {
+  std::vector<StoreEvent> events;
+  auto byte_budget = static_cast<std::ptrdiff_t>(byte_count);
+  for (const TableUpdater* table : tables_) {
+    if (byte_budget > 0 &&
+        (previous_key.empty() || previous_key.starts_with(table->get_prefix()))) {
+      table->export_records(std::exchange(previous_key, {}), byte_budget, events);
+    }
+  }
+  return events;
+}
+
 std::size_t ClusterState::count_damaged_records() const {
   std::size_t record_count = 0;
   for (const TableUpdater* table : tables_) record_count += table->count_damaged_records();
   return record_count;
+}
+
+const Stored<proto::NetworkRecord>* ClusterState::find_edited_network(Vni vni) const {
+  const Stored<proto::NetworkRecord>* network = networks.find_entry(vni);
+  const proto::RouteEditsRecord* edits = route_edits.find_record(vni);
+  if (network == nullptr || edits == nullptr || edits->network_uid() != network->record.uid())
+    return network;
+  const auto [entry, is_new] = edited_networks_.try_emplace(vni, *network);
+  if (is_new) apply_route_edits(*edits, entry->second.record);
+  return &entry->second;
+}
+
+StoreCondition ClusterState::get_edited_network_condition(Vni vni) const {
+  const Stored<proto::NetworkRecord>* network = find_edited_network(vni);
+  if (network == nullptr || route_edits.find_entry(vni) == nullptr)
+    return networks.get_condition(vni);
+  StoreCondition condition = route_edits.get_condition(vni);
+  condition.mod_revision = hash_network(network->record);
+  return condition;
 }
 
 const proto::FrontendRecord* ClusterState::find_frontend(const IncarnationId& incarnation) const {

@@ -6,11 +6,13 @@
 #include <set>
 #include <string>
 
+#include "control_plane/store/owner_references.h"
 #include "control_plane/store/shard_table.h"
 #include "control_plane/store/table.h"
 #include "control_plane/store/transit_prefixes.h"
 #include "proto/admin.pb.h"
 #include "proto/configuration.pb.h"
+#include "proto/connection_log.pb.h"
 #include "proto/controller.pb.h"
 #include "proto/handshake_claim.pb.h"
 #include "proto/history.pb.h"
@@ -60,6 +62,11 @@ class ClusterState {
   [[nodiscard]] std::vector<Transaction> plan_damage_removal() const;
   [[nodiscard]] std::size_t count_damaged_records() const;
 
+  // Returns about byte_count of the events that make an empty state equal to this one: the first
+  // ones, or those after the event with previous_key. The result is empty if none remains.
+  [[nodiscard]] std::vector<StoreEvent> export_records(std::string_view previous_key,
+                                                       std::size_t byte_count) const;
+
   // Zero until the first update.
   [[nodiscard]] Revision get_revision() const { return revision_; }
   // Listeners have seen each revision after this one separately, so they have missed no change.
@@ -79,11 +86,21 @@ class ClusterState {
   }
   [[nodiscard]] const TransitPrefixes& get_transit_prefixes() const { return transit_prefixes_; }
 
+  // Returns the network with its route_edits applied, or null if it is absent. With edits, the
+  // first call after a change takes time in proportion to the routes.
+  [[nodiscard]] const Stored<proto::NetworkRecord>* find_edited_network(Vni vni) const;
+  // Holds while the result of find_edited_network() is unchanged.
+  [[nodiscard]] StoreCondition get_edited_network_condition(Vni vni) const;
   // Returns null unless the front end is stored or provisional.
   [[nodiscard]] const proto::FrontendRecord* find_frontend(const IncarnationId& incarnation) const;
   // Returns those of group that are stored and not silent, or provisional.
   [[nodiscard]] std::vector<IncarnationId> list_group_frontends(const std::string& group) const;
   [[nodiscard]] bool is_owner_active(const OwnerId& owner) const;
+  // Whether an assignment or placement names owner. A shard names a new owner only while that is
+  // active, so for a failed owner this includes every placement that will ever name it.
+  [[nodiscard]] bool is_owner_referenced(const OwnerId& owner) const {
+    return owner_references_.is_referenced(owner);
+  }
   [[nodiscard]] bool is_node_draining(const std::string& node_name) const;
 
   Table<std::string, proto::ClusterRecord> cluster{"cluster"};  // One record, with an empty key.
@@ -100,10 +117,11 @@ class ClusterState {
   Table<std::string, proto::GatewayAuthorityRecord> gateway_authority{"gateway_authority"};
   Table<std::string, proto::TenantRecord> tenants{"tenants"};
   Table<Vni, proto::NetworkRecord> networks;
+  Table<Vni, proto::RouteEditsRecord> route_edits;
   Table<Vni, proto::RetiredVniRecord> retired_vnis{"retired_vnis"};
   Table<TunnelIndex, proto::TunnelRecord> tunnels;
   Table<TunnelIndex, proto::AssignmentRecord> assignments;
-  Table<TunnelIndex, proto::PlacementRecord> placements{"placements"};
+  Table<TunnelIndex, proto::PlacementRecord> placements;
   Table<TunnelIndex, proto::SessionRecord> sessions{"sessions"};
   Table<TunnelIndex, proto::ReconnectionRecord> reconnections{"reconnections"};
   Table<std::uint32_t, proto::HandshakeClaimsRecord> handshake_claims{"handshake_claims"};
@@ -118,12 +136,16 @@ class ClusterState {
   Table<std::uint32_t, proto::AuditRecord> audit_log{"audit_log"};
   Table<std::uint32_t, proto::TrafficRecord> traffic{"traffic"};
   Table<std::string, proto::PoolLoadRecord> pool_load{"pool_load"};
+  Table<std::uint32_t, proto::LoadHistoryRecord> load_history{"load_history"};
+  // By name, for each front end that the autoscaler is starting or stopping.
+  Table<std::string, proto::NodeSettingsRecord> frontend_settings{"frontend_settings"};
   Table<std::string, proto::FreeCapacityRecord> free_capacity{"free_capacity"};
   Table<std::uint32_t, proto::TransferGroupRecord> transfer_groups{"transfer_groups"};
   Table<std::string, proto::ExpectedMemberRecord> expected_nodes{"expected_nodes"};
   Table<std::string, proto::ExpectedMemberRecord> expected_frontends{"expected_frontends"};
   // The names of removed tunnels, for their last traffic reports. The key is the uid, in decimal.
   Table<std::string, proto::TunnelRecord> deleted_tunnels{"deleted_tunnels"};
+  Table<std::string, proto::ConnectionLogRecord> connection_logs{"connection_logs"};
   Table<std::uint32_t, proto::UsageIndexRecord> usage_index{"usage_index"};
   Table<std::string, proto::UsageStatusRecord> usage_status{"usage_status"};
 
@@ -134,13 +156,19 @@ class ClusterState {
   std::map<IncarnationId, proto::FrontendRecord> provisional_frontends;
 
  private:
+  // Returns null if store_key is of no table.
+  [[nodiscard]] TableUpdater* find_table(std::string_view store_key) const;
+
   std::vector<TableUpdater*> tables_;
+  absl::flat_hash_map<std::string_view, TableUpdater*> tables_by_prefix_;
   Revision revision_ = 0;
   Revision snapshot_revision_ = 0;
   std::map<QualifiedName, Vni> networks_by_name_;
   std::map<QualifiedName, TunnelIndex> tunnels_by_name_;
   std::map<QualifiedName, Vni> endpoints_by_name_;
   TransitPrefixes transit_prefixes_;
+  OwnerReferences owner_references_;
+  mutable std::map<Vni, Stored<proto::NetworkRecord>> edited_networks_;
 };
 
 }  // namespace ipsecgw

@@ -9,7 +9,7 @@ namespace {
 
 // Also bounds the share of the store that the scheduler takes from the shards. See
 // journal/scheduler-commits.md.
-constexpr std::size_t max_sent_batch_count = 4;
+constexpr std::size_t max_sent_batch_count = 8;
 constexpr std::size_t max_response_count = 64;
 // A larger change, such as a network with thousands of routes, has a transaction to itself.
 constexpr std::size_t max_shared_byte_count = Transaction::max_byte_count / 4;

@@ -12,7 +12,8 @@
 namespace ipsecgw {
 
 // Consecutive creations commute, and so do consecutive reassignments: any subset of them leaves the
-// store valid. Every other pair of changes is stored in order.
+// store valid. Every other pair of changes is stored in order. A change that releases nothing on
+// which a later creation could rely counts as a creation.
 enum class ChangeKind { creation, reassignment, serial };
 
 // The atomic effect of one decision.
@@ -44,6 +45,8 @@ class CommitQueue {
   [[nodiscard]] bool has_queued_write(const std::string& store_key) const {
     return queued_write_counts_.contains(store_key);
   }
+  // Those that are not yet stored, whether sent or not.
+  [[nodiscard]] std::size_t count_batches() const { return batches_.size(); }
 
  private:
   struct Batch {

@@ -22,6 +22,8 @@ struct ControllerContext {
   PeerAddressRules peer_address_rules{};
   std::size_t configured_controller_count = 1;
   bool is_store_reachable = true;  // By the latest probe, which is at most a second old.
+  // It is the scheduler of a large cluster, and leaves IKE to the others if enough of them run.
+  bool is_dedicated_scheduler = false;
   Revision reported_revision = 0;  // The highest that another process says it has seen.
   // Whether this controller has stopped hearing a member. It is for status reports only.
   std::function<bool(const IncarnationId&)> is_member_silent = [](const auto&) { return false; };

@@ -35,6 +35,13 @@ constexpr Duration max_read_interval = 250ms;
 constexpr Duration status_interval = 500ms;
 constexpr Duration warning_interval = 5s;
 
+// They separate the tables that have a key for each tunnel. etcd applies no write while it visits a
+// range, which takes 0.3 s for a million keys.
+std::vector<std::string> list_boundary_keys() {
+  return {get_table_prefix("placements"), get_table_prefix("sessions"), get_table_prefix("tenants"),
+          get_table_prefix("tunnels")};
+}
+
 // The retry state of a request that is sent to one member after another until its effect is seen.
 struct Attempts {
   TimePoint deadline;
@@ -74,7 +81,7 @@ class EtcdStore final : public ReplicatedStore {
           settle_batches(update, is_snapshot);
           settle_read();
         },
-        member_count_);
+        member_count_, list_boundary_keys());
     tick_timer_.start_periodic(tick_interval, [this] { handle_tick(); });
     status_timer_.start_periodic(
         status_interval, [this] { refresh_space_alarm(watcher_->get_member_index(), [] {}); });
@@ -138,6 +145,19 @@ class EtcdStore final : public ReplicatedStore {
     connection_->get_filter().record_report(report);
     std::uint64_t& generation = reported_cluster_generations_[report.store_id()];
     generation = std::max(generation, report.cluster_generation());
+  }
+
+  void adopt_mirror(const StoreUpdate& mirror, const proto::GenerationReport& source) override {
+    if (watcher_->get_revision() != 0 || source.store_id() == 0) return;
+    connection_->get_filter().adopt_report(source);
+    if (!connection_->get_filter().check_cluster(source.etcd_cluster_id()) ||
+        source.cluster_generation() < reported_cluster_generations_[source.store_id()]) {
+      return;
+    }
+    mirror_cluster_id_ = source.etcd_cluster_id();
+    // Its mark is from the source's watch, and not from one member's disk.
+    rollback_fence_.record_update(mirror, /*is_snapshot=*/false);
+    watcher_->adopt_mirror(mirror);
   }
 
   [[nodiscard]] bool has_every_member_answered() const override {

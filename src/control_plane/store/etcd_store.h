@@ -32,6 +32,10 @@ class ReplicatedStore : public Store {
   // report is from a peer or from this process before its restart. An earlier store generation is
   // then refused until every member answers, and an earlier cluster generation is ended.
   virtual void record_generation_report(const proto::GenerationReport& report) = 0;
+  // Makes mirror, which is another controller's, the first update of the watch. The Store then
+  // treats etcd as that controller's does. source is that controller's make_generation_report().
+  // It does nothing if the watch has had an update, or if source is of an obsolete generation.
+  virtual void adopt_mirror(const StoreUpdate& mirror, const proto::GenerationReport& source) = 0;
   // If false, a member that has not answered may have a later store generation.
   [[nodiscard]] virtual bool has_every_member_answered() const = 0;
 };

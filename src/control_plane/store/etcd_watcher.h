@@ -1,12 +1,9 @@
 // Turns etcd's ranges and watch streams into one gapless sequence of StoreUpdates.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
-#include <set>
-
 #include "control_plane/store/etcd_connection.h"
-#include "control_plane/store/range_page_size.h"
+#include "control_plane/store/key_revisions.h"
+#include "control_plane/store/snapshot_loader.h"
 
 namespace ipsecgw {
 
@@ -18,8 +15,13 @@ class EtcdWatcher {
   // is_snapshot: update may span many revisions, because it is the first or follows lost events.
   using Handler = std::function<void(const StoreUpdate& update, bool is_snapshot)>;
 
+  // boundary_keys is as for SnapshotLoader.
   EtcdWatcher(EventLoop& loop, EtcdConnection& connection, std::size_t member_index,
-              Handler handler, std::size_t member_count = 1);
+              Handler handler, std::size_t member_count = 1,
+              std::vector<std::string> boundary_keys = {});
+
+  // Delivers mirror as the first update, and watches from its revision. There must have been none.
+  void adopt_mirror(const StoreUpdate& mirror);
 
   // Zero until the first update.
   [[nodiscard]] Revision get_revision() const { return revision_; }
@@ -39,19 +41,9 @@ class EtcdWatcher {
   void verify_events(std::size_t member_index, Task on_success);
 
  private:
-  // The copies of a page that has records with an invalid checksum.
-  struct PageComparison {
-    proto::etcd::RangeResponse best_page;
-    std::set<std::size_t> answered_indexes;
-    std::size_t call_count = 0;
-  };
-
+  void load_snapshot();
   void reload_snapshot(std::string_view reason);
-  void request_snapshot_page(const std::string& first_key);
-  void retry_snapshot_page(const std::string& first_key);
-  void select_intact_page(const std::string& first_key,
-                          Expected<proto::etcd::RangeResponse> response);
-  void handle_snapshot_page(proto::etcd::RangeResponse& response);
+  void continue_from_snapshot(const StoreUpdate& update);
   [[nodiscard]] StoreUpdate compute_difference(StoreUpdate snapshot) const;
   void start_stream();
   void handle_watch_response(proto::etcd::WatchResponse& response);
@@ -62,12 +54,11 @@ class EtcdWatcher {
   EtcdConnection& connection_;
   std::size_t member_index_;
   std::size_t member_count_;
+  std::vector<std::string> boundary_keys_;
   Handler handler_;
   Revision revision_ = 0;
-  absl::btree_map<std::string, Revision> mod_revisions_;  // Of every mirrored key at revision_.
-  std::optional<StoreUpdate> partial_snapshot_;
-  std::optional<PageComparison> page_comparison_;
-  RangePageSize page_size_;
+  KeyRevisions mod_revisions_;  // Of every mirrored key at revision_.
+  std::optional<SnapshotLoader> loader_;
   bool is_store_ahead_ = false;   // By a read since the stream started.
   int stalled_stream_count_ = 0;  // Replaced while the store was ahead, since the last update.
   TimePoint last_progress_time_;

@@ -23,6 +23,11 @@ std::string get_table_prefix(std::string_view table_name) {
   return fmt::format("{}{}/", store_key_prefix, table_name);
 }
 
+std::string_view find_table_prefix(std::string_view store_key) {
+  const std::size_t slash_index = store_key.find('/', store_key_prefix.size());
+  return store_key.substr(0, slash_index == std::string_view::npos ? 0 : slash_index + 1);
+}
+
 std::string format_key(const std::string& key) { return key; }
 
 std::string format_key(std::uint32_t key) { return std::to_string(key); }
@@ -33,7 +38,7 @@ bool parse_key(std::string_view text, std::string& key) {
 }
 
 bool parse_key(std::string_view text, std::uint32_t& key) {
-  return parse_integer(text, 10, key) && text == format_key(key);
+  return parse_integer(text, 10, key) && (text.size() == 1 || text.front() != '0');
 }
 
 bool parse_key(std::string_view text, IncarnationId& key) { return parse_id(text, key); }

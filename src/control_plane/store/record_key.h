@@ -15,6 +15,8 @@ inline constexpr std::string_view cluster_record_key = "ipsecgw/cluster/";
 inline constexpr std::string_view first_unmirrored_key = "ipsecgw/~";
 
 [[nodiscard]] std::string get_table_prefix(std::string_view table_name);
+// Returns the part of store_key that a table's prefix would be, or an empty text.
+[[nodiscard]] std::string_view find_table_prefix(std::string_view store_key);
 
 [[nodiscard]] std::string format_key(const std::string& key);
 [[nodiscard]] std::string format_key(std::uint32_t key);

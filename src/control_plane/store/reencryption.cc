@@ -25,6 +25,10 @@ SecretFields list_user_secrets(proto::UserRecord& user) {
   return {{get_password_context(user), user.mutable_encrypted_password_hash()}};
 }
 
+SecretFields list_endpoint_secrets(proto::RemoteEndpointRecord& endpoint) {
+  return {{get_radius_secret_context(endpoint), endpoint.mutable_encrypted_radius_secret()}};
+}
+
 SecretFields list_tenant_secrets(proto::TenantRecord& tenant) {
   if (!tenant.has_gateway_certificate()) return {};
   return {{get_uploaded_key_context(tenant),
@@ -104,6 +108,9 @@ std::vector<Transaction> plan_reencryption(const ClusterState& state, const Mast
   });
   plan.add_table(state.users,
                  [](const auto& /*key*/, auto& user) { return list_user_secrets(user); });
+  plan.add_table(state.endpoints, [](const auto& /*key*/, auto& endpoint) {
+    return list_endpoint_secrets(endpoint);
+  });
   plan.add_table(state.tenants,
                  [](const auto& /*key*/, auto& tenant) { return list_tenant_secrets(tenant); });
   plan.add_table(state.gateway_authority, [](const auto& /*key*/, auto& authority) {
@@ -124,6 +131,7 @@ void reencrypt_writes(const ClusterState& state, const MasterKey& master_key, Ra
   for (StoreWrite& write : transaction.writes) {
     plan.reencrypt_write(state.tunnels, list_tunnel_secrets, write);
     plan.reencrypt_write(state.users, list_user_secrets, write);
+    plan.reencrypt_write(state.endpoints, list_endpoint_secrets, write);
     plan.reencrypt_write(state.tenants, list_tenant_secrets, write);
   }
 }

@@ -47,6 +47,9 @@ class ReencryptionTest : public testing::Test {
     session.set_encrypted_sa_set(encrypt_context(get_secret_context(sa_set_label, tunnel)));
     proto::UserRecord user;
     user.set_encrypted_password_hash(encrypt_context(get_password_context(user)));
+    proto::RemoteEndpointRecord endpoint;
+    endpoint.set_vni(1);
+    endpoint.set_encrypted_radius_secret(encrypt_context(get_radius_secret_context(endpoint)));
     proto::TenantRecord tenant;
     tenant.mutable_gateway_certificate()->set_encrypted_private_key(
         encrypt_context(get_uploaded_key_context(tenant)));
@@ -57,6 +60,7 @@ class ReencryptionTest : public testing::Test {
     state_.tunnels.add_put(transaction, 1, tunnel);
     state_.sessions.add_put(transaction, 1, session);
     state_.users.add_put(transaction, {"acme", "ada"}, user);
+    state_.endpoints.add_put(transaction, 1, endpoint);
     state_.tenants.add_put(transaction, "acme", tenant);
     state_.tenants.add_put(transaction, "without-secret", {});
     state_.gateway_authority.add_put(transaction, "", authority);
@@ -73,16 +77,17 @@ TEST_F(ReencryptionTest, LeavesEverySecretReadableWithTheNewKeyAlone) {
   const MasterKey new_key(make_versions({2}));
 
   const auto transactions = plan_reencryption(state_, MasterKey(make_versions({1, 2})), random_);
-  ASSERT_EQ(transactions.size(), 5);
+  ASSERT_EQ(transactions.size(), 6);
   for (const Transaction& transaction : transactions) apply_transaction(transaction);
 
   EXPECT_TRUE(plan_reencryption(state_, MasterKey(make_versions({1, 2})), random_).empty());
-  EXPECT_EQ(plan_reencryption(state_, MasterKey(make_versions({2, 3})), random_).size(), 5);
+  EXPECT_EQ(plan_reencryption(state_, MasterKey(make_versions({2, 3})), random_).size(), 6);
   const proto::TunnelRecord& tunnel = *state_.tunnels.find_record(1);
   EXPECT_EQ(as_string_view(decrypt_psk(new_key, tunnel).value()),
             get_secret_context(psk_label, tunnel));
   EXPECT_EQ(as_string_view(decrypt_ppk(new_key, tunnel).value()),
             get_secret_context(ppk_label, tunnel));
+  EXPECT_TRUE(decrypt_radius_secret(new_key, *state_.endpoints.find_record(1)));
   EXPECT_EQ(state_.sessions.find_record(1)->handshake_revision(), 1);
 }
 
@@ -96,8 +101,8 @@ TEST_F(ReencryptionTest, SkipsOnlyUnreadableRecords) {
     keys.push_back(transaction.writes.front().key);
   }
 
-  EXPECT_THAT(keys, testing::ElementsAre("ipsecgw/tunnels/1", "ipsecgw/tenants/acme",
-                                         "ipsecgw/gateway_authority/"));
+  EXPECT_THAT(keys, testing::ElementsAre("ipsecgw/tunnels/1", "ipsecgw/endpoints/1",
+                                         "ipsecgw/tenants/acme", "ipsecgw/gateway_authority/"));
 }
 
 // A new field needs an entry in plan_reencryption() and in store_every_kind_of_secret(). The two
@@ -110,9 +115,10 @@ TEST(SchemaTest, HasNoSecretThatRotationOmits) {
     names.insert(names.end(),
                  std::sregex_token_iterator(text.begin(), text.end(), field_pattern, 1), {});
   }
-  EXPECT_THAT(names, testing::UnorderedElementsAre("authority_key", "gateway_key", "password_hash",
-                                                   "private_key", "psk", "ppk", "retired_keys",
-                                                   "sa_set", "record", "record", "state"));
+  EXPECT_THAT(names,
+              testing::UnorderedElementsAre("authority_key", "gateway_key", "password_hash",
+                                            "private_key", "psk", "ppk", "radius_secret",
+                                            "retired_keys", "sa_set", "record", "record", "state"));
 }
 
 TEST_F(ReencryptionTest, RetiredKeysDecryptButDoNotOpenTheCluster) {

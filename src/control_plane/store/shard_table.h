@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <vector>
 
 #include "shared/common/identifiers.h"
 
@@ -26,6 +27,14 @@ class ShardTable {
     return std::ranges::count(grants_, holder, &Grant::holder);
   }
 
+  // Whether controller holds a shard, or is connected and could hold one.
+  [[nodiscard]] bool is_in_service(const IncarnationId& controller) const {
+    return std::ranges::count(candidates_, controller) > 0 || count_shards(controller) > 0;
+  }
+  void set_candidates(std::vector<IncarnationId> candidates) {
+    candidates_ = std::move(candidates);
+  }
+
   // Keeps the higher grant, so tables that have exchanged their grants are equal.
   void merge_grant(ShardIndex index, const Grant& grant) {
     grants_.at(index) = std::max(grants_.at(index), grant);
@@ -36,6 +45,7 @@ class ShardTable {
 
  private:
   std::array<Grant, shard_count> grants_;
+  std::vector<IncarnationId> candidates_;
 };
 
 }  // namespace ipsecgw

@@ -53,6 +53,7 @@ struct StoreEvent {
   std::optional<std::string> value;  // nullopt if the key was deleted.
   Revision create_revision = 0;
   Revision mod_revision = 0;
+  bool is_unstored = false;  // As in Stored. Only in the copy of another controller's mirror.
 };
 
 // The changes that bring a watcher to revision, with at most one event per key. It covers one

@@ -195,6 +195,12 @@ void GenerationFilter::record_report(const proto::GenerationReport& report) {
   known.set_number(std::max(known.number(), report.store_generation()));
 }
 
+void GenerationFilter::adopt_report(const proto::GenerationReport& report) {
+  record_report(report);
+  generations_.try_emplace(report.etcd_cluster_id(),
+                           reported_generations_.at(report.etcd_cluster_id()));
+}
+
 // The entry of a replaced cluster stays, because a client's mirror may be from it.
 void GenerationFilter::retain_clusters(const std::set<std::uint64_t>& cluster_ids) {
   reported_generations_.clear();

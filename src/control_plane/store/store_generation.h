@@ -44,6 +44,8 @@ class GenerationFilter {
   void record_response(const proto::etcd::RangeResponse& response);
   // report supersedes only other etcd clusters than its own, which answers for itself.
   void record_report(const proto::GenerationReport& report);
+  // As if the etcd cluster of report had answered, unless it has.
+  void adopt_report(const proto::GenerationReport& report);
   // Every member has answered from one of cluster_ids, so no disk of another cluster is in use.
   void retain_clusters(const std::set<std::uint64_t>& cluster_ids);
 

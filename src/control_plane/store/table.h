@@ -41,6 +41,10 @@ class TableUpdater {
   // Appends, for each damaged record, a transaction that stores what this table has instead.
   virtual void plan_damage_removal(std::vector<Transaction>& transactions) const = 0;
   [[nodiscard]] virtual std::size_t count_damaged_records() const = 0;
+  // Appends the entries after the store key previous_key, or all if that is empty, and subtracts
+  // their size from byte_budget. It stops after the entry that exhausts the budget.
+  virtual void export_records(std::string_view previous_key, std::ptrdiff_t& byte_budget,
+                              std::vector<StoreEvent>& events) const = 0;
   // store_key starts with get_prefix(). Returns zero if it is absent.
   [[nodiscard]] virtual Revision find_revision(std::string_view store_key) const = 0;
 };
@@ -53,7 +57,6 @@ class Table final : public TableUpdater {
   using Listener = std::function<void(const Key& key, const Entry* previous, const Entry* current)>;
 
   // indexer runs as each event is applied, so before any listener.
-  // It is defined in cluster_state.cc, so that no other file instantiates the virtual methods.
   explicit Table(std::string_view name, Listener indexer = {});
 
   // Each returns null if key is absent. The result is valid until the next update.
@@ -69,6 +72,16 @@ class Table final : public TableUpdater {
   [[nodiscard]] const Record* find_record(const Key& key) const {
     const Entry* entry = find_entry(key);
     return entry == nullptr ? nullptr : &entry->record;
+  }
+  // Starts to load the entry of key into the CPU's cache. Many such calls overlap, unlike the
+  // misses of a loop that reads one record after another.
+  void prefetch_entry(const Key& key) const {
+    constexpr std::size_t cache_line_size = 64;
+    const auto* bytes = reinterpret_cast<const char*>(find_entry(key));
+    for (std::size_t offset = 0; bytes != nullptr && offset < sizeof(Entry);
+         offset += cache_line_size) {
+      __builtin_prefetch(bytes + offset);
+    }
   }
   [[nodiscard]] const std::map<Key, Entry>& get_entries() const { return entries_; }
 
@@ -124,6 +137,8 @@ class Table final : public TableUpdater {
 
   [[nodiscard]] Expected<void> apply_event(const StoreEvent& event) override;
   void plan_damage_removal(std::vector<Transaction>& transactions) const override;
+  void export_records(std::string_view previous_key, std::ptrdiff_t& byte_budget,
+                      std::vector<StoreEvent>& events) const override;
   [[nodiscard]] std::size_t count_damaged_records() const override { return damaged_keys_.size(); }
 
   void notify_listeners() override {
@@ -133,7 +148,7 @@ class Table final : public TableUpdater {
     for (const Change& change : std::exchange(changes_, {})) {
       for (const auto& weak_listener : listeners) {
         if (const auto listener = weak_listener.lock()) {
-          (*listener)(change.key, change.get_previous(), find_entry(change.key));
+          (*listener)(change.key, change.previous.get(), find_entry(change.key));
         }
       }
     }
@@ -144,15 +159,11 @@ class Table final : public TableUpdater {
 
   // Each step of a tunnel looks up five records, and a tree costs a cache miss per level.
   static constexpr bool has_hash_index = std::is_same_v<Key, std::uint32_t>;
-  using HashIndex = absl::flat_hash_map<std::uint32_t, const Entry*>;
+  using HashIndex = absl::flat_hash_map<std::uint32_t, Entry*>;
 
   struct Change {
     Key key;
-    typename std::map<Key, Entry>::node_type previous;
-
-    [[nodiscard]] const Entry* get_previous() const {
-      return previous.empty() ? nullptr : &previous.mapped();
-    }
+    std::unique_ptr<Entry> previous;  // Null for a creation.
   };
 
   void add_write(Transaction& transaction, const Key& key, std::optional<std::string> value) const {
@@ -160,6 +171,7 @@ class Table final : public TableUpdater {
     transaction.writes.push_back({transaction.conditions.back().key, std::move(value)});
   }
 
+  [[nodiscard]] Entry* find_mutable_entry(const Key& key);
   // nullopt erases the entry.
   void replace_entry(const Key& key, std::optional<Entry> current);
   // The next event of key then replaces its unstored record, whatever their order.

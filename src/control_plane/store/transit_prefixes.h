@@ -10,6 +10,10 @@
 
 namespace ipsecgw {
 
+// Returns the addresses that the configuration locates behind tunnel: its remote prefixes, and the
+// ranges within which it may learn routes.
+[[nodiscard]] std::vector<IpPrefix> list_office_prefixes(const proto::TunnelRecord& tunnel);
+
 // The remote prefixes of each network's site-to-site tunnels.
 class TransitPrefixes {
  public:

@@ -1,32 +1,17 @@
 #include "control_plane/store/usage_log.h"
 
-#include <google/protobuf/io/gzip_stream.h>
-#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
-
 #include <algorithm>
 #include <set>
 
+#include "control_plane/store/compressed_message.h"
+
 namespace ipsecgw {
 
-namespace io = google::protobuf::io;
-
-std::string compress_usage_rows(const proto::UsageRows& rows) {
-  std::string compressed_rows;
-  io::StringOutputStream output(&compressed_rows);
-  io::GzipOutputStream::Options options;
-  options.format = io::GzipOutputStream::ZLIB;
-  io::GzipOutputStream compressor(&output, options);
-  IPSECGW_CHECK(rows.SerializeToZeroCopyStream(&compressor) && compressor.Close(),
-                "cannot compress {} usage rows", rows.rows_size());
-  return compressed_rows;
-}
+std::string compress_usage_rows(const proto::UsageRows& rows) { return compress_message(rows); }
 
 Expected<proto::UsageRows> decompress_usage_rows(const proto::UsageBatch& batch) {
-  const std::string& compressed_rows = batch.compressed_rows();
-  io::ArrayInputStream input(compressed_rows.data(), static_cast<int>(compressed_rows.size()));
-  io::GzipInputStream decompressor(&input, io::GzipInputStream::ZLIB);
   proto::UsageRows rows;
-  if (!rows.ParseFromZeroCopyStream(&decompressor) || decompressor.ZlibErrorCode() < 0) {
+  if (!decompress_message(batch.compressed_rows(), rows)) {
     return make_error(ErrorCode::internal, "the rows of usage batch {:016x} are malformed",
                       batch.id());
   }

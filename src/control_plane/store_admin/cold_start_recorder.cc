@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "control_plane/store/unknown_vnis.h"
+#include "control_plane/store_admin/data_directory.h"
 #include "control_plane/store_admin/etcd_command.h"
 #include "control_plane/store_admin/key_range.h"
 #include "control_plane/store_admin/learner_join.h"
@@ -16,7 +17,13 @@ namespace {
 constexpr Duration record_retry_interval = 10ms;
 // The other starting members need this one's vote for their own writes. One that is slower waits
 // until this one runs again, and its own restart then costs an election.
-constexpr Duration private_etcd_stop_delay = 250ms;
+// etcd's start takes about 30 ms for each megabyte, and the members differ by up to a tenth.
+Duration get_private_etcd_stop_delay(const StoreConfig& config) {
+  std::error_code error;
+  const auto byte_count =
+      std::filesystem::file_size(DataDirectory(config.data_directory).get_database_path(), error);
+  return 250ms + (error ? 0 : static_cast<std::int64_t>(byte_count / 1'000'000)) * 3ms;
+}
 
 Expected<void> write_cold_start(StoreClient& client, const Endpoint& endpoint,
                                 std::uint32_t min_generation) {
@@ -45,7 +52,7 @@ Expected<void> record_cold_start(const StoreConfig& config, std::uint32_t min_ge
     // After an interrupted join. Otherwise no learner is promoted while this member leads, because
     // a follower forwards that request to the leader's URL.
     if (!set_peer_url(config, client, endpoint)) continue;
-    std::this_thread::sleep_for(private_etcd_stop_delay);
+    std::this_thread::sleep_for(get_private_etcd_stop_delay(config));
     before_stop();
     return {};
   }

@@ -105,7 +105,7 @@ proto::StoreDisk DataDirectory::inspect_disk() const {
 }
 
 Expected<void> DataDirectory::read_key_versions(const KeyVersionVisitor& visit_version) const {
-  RETURN_IF_ERROR(read_database_file(get_member_path() / "snap/db", visit_version));
+  RETURN_IF_ERROR(read_database_file(get_database_path(), visit_version));
   return {};
 }
 

@@ -15,6 +15,9 @@ class DataDirectory {
 
   // Each is a data directory for a temporary etcd.
   [[nodiscard]] std::filesystem::path get_join_path() const { return path_ / "join"; }
+  [[nodiscard]] std::filesystem::path get_database_path() const {
+    return get_member_path() / "snap/db";
+  }
   [[nodiscard]] std::filesystem::path get_rebuild_path() const { return path_ / "rebuild"; }
 
   // Installs a copy that commit_join() has accepted, and deletes every other staged one. No etcd

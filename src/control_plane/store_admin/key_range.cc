@@ -40,21 +40,23 @@ Expected<std::vector<etcd::KeyValue>> read_key_pages(const PageReader& read_page
                                                      const KeyRange& range, Revision revision) {
   RangePageSize page_size;
   etcd::RangeRequest request;
-  request.set_key(range.first_key);
-  request.set_range_end(range.end_key);
   request.set_revision(revision);
   std::vector<etcd::KeyValue> entries;
-  while (true) {
+  for (std::vector<KeyRange> stack{range}; !stack.empty();) {
+    request.set_key(stack.back().first_key);
+    request.set_range_end(stack.back().end_key);
     request.set_limit(page_size.get_key_count());
     Expected<etcd::RangeResponse> page = read_page(request);
     if (!page && page_size.record_failure()) continue;
     if (!page) return make_unexpected(page.error());
     page_size.record_success();
+    const std::vector<KeyRange> remaining_ranges = split_remaining_range(stack.back(), *page);
+    stack.pop_back();
+    stack.insert(stack.end(), remaining_ranges.rbegin(), remaining_ranges.rend());
     std::ranges::move(*page->mutable_kvs(), std::back_inserter(entries));
-    if (!page->more()) return entries;
     if (request.revision() == 0) request.set_revision(page->header().revision());
-    request.set_key(entries.back().key() + '\0');
   }
+  return entries;
 }
 
 void add_put_operation(etcd::TxnRequest& request, std::string_view key, const std::string& value) {

@@ -4,17 +4,11 @@
 #include <functional>
 #include <span>
 
+#include "control_plane/store/range_split.h"
 #include "control_plane/store_admin/store_client.h"
 #include "shared/common/identifiers.h"
 
 namespace ipsecgw {
-
-struct KeyRange {
-  std::string first_key;
-  std::string end_key;  // Exclusive.
-
-  auto operator<=>(const KeyRange&) const = default;
-};
 
 [[nodiscard]] KeyRange get_prefix_range(std::string_view prefix);
 // Returns the ranges of all the gateway's keys that are outside the tables.

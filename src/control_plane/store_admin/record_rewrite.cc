@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control_plane/connection_log/log_chunks.h"
 #include "control_plane/store/usage_log.h"
 #include "control_plane/store_admin/key_range.h"
 
@@ -66,9 +67,12 @@ Expected<std::vector<std::string>> discard_damaged_records(StoreClient& client,
   ASSIGN_OR_RETURN(const StoreUpdate snapshot, load_state(client, endpoint, state));
   std::vector<Transaction> transactions = state.plan_damage_removal();
   for (const StoreEvent& event : snapshot.events) {
-    proto::UsageRecord record;
-    if (event.key.starts_with(get_table_prefix(usage_record_table)) &&
-        decode_record(event.key, event.value.value(), record) == RecordStatus::damaged) {
+    const auto is_damaged = [&](std::string_view table, auto record) {
+      return event.key.starts_with(get_table_prefix(table)) &&
+             decode_record(event.key, event.value.value(), record) == RecordStatus::damaged;
+    };
+    if (is_damaged(usage_record_table, proto::UsageRecord()) ||
+        is_damaged(log_chunk_table, proto::ConnectionLogChunk())) {
       transactions.push_back({{{event.key, event.mod_revision}}, {{event.key, std::nullopt}}});
     }
   }

@@ -18,13 +18,18 @@ constexpr Duration quorum_timeout = 1s;
 void StoreClient::exclude_obsolete_generations(const std::vector<Endpoint>& endpoints,
                                                std::uint32_t min_number) {
   generations_ = GenerationFilter(min_number);
+  has_silent_member_ = false;
   for (const Endpoint& endpoint : endpoints) {
     proto::etcd::RangeResponse response;
     if (exchange_messages(endpoint, etcd_methods::range.path, quorum_timeout,
                           make_generation_request(), response)) {
       generations_.record_response(response);
+    } else {
+      has_silent_member_ = true;
     }
   }
+  if (!has_silent_member_ || !fetch_reports_) return;
+  for (const proto::GenerationReport& report : fetch_reports_()) generations_.record_report(report);
 }
 
 Expected<void> StoreClient::synchronize_member(const Endpoint& endpoint) {
@@ -38,6 +43,11 @@ Expected<void> StoreClient::check_quorum(const Endpoint& endpoint) {
   proto::etcd::RangeResponse response;
   RETURN_IF_ERROR(
       exchange_messages(endpoint, etcd_methods::range.path, quorum_timeout, request, response));
+  if (has_silent_member_ && !generations_.has_cluster(response.header().cluster_id())) {
+    RETURN_IF_ERROR(exchange_messages(endpoint, etcd_methods::range.path, quorum_timeout,
+                                      make_generation_request(), response));
+    generations_.record_response(response);
+  }
   return generations_.check_cluster(response.header().cluster_id());
 }
 

@@ -1,6 +1,7 @@
 // Blocking calls to store members, for commands that have no event loop.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <vector>
@@ -51,7 +52,11 @@ inline constexpr StoreMethod<HashRequest, HashResponse> hash{"/etcdserverpb.Main
 
 class StoreClient {
  public:
-  explicit StoreClient(TlsCredentials tls) : tls_(std::move(tls)) {}
+  // Returns the generations that other processes have seen.
+  using ReportFetcher = std::function<std::vector<proto::GenerationReport>()>;
+
+  explicit StoreClient(TlsCredentials tls, ReportFetcher fetch_reports = nullptr)
+      : tls_(std::move(tls)), fetch_reports_(std::move(fetch_reports)) {}
 
   // Sends request once. An error names endpoint.
   template <typename Request, typename Response>
@@ -63,7 +68,7 @@ class StoreClient {
   }
 
   // From now on, check_quorum() fails for a cluster whose generation is below min_number or below
-  // that of one of endpoints.
+  // that of one of endpoints. If one of them is silent, fetch_reports may have a later one.
   void exclude_obsolete_generations(const std::vector<Endpoint>& endpoints,
                                     std::uint32_t min_number = 0);
   // The member's later reads have every write that was acknowledged before this call.
@@ -79,7 +84,9 @@ class StoreClient {
                                    google::protobuf::Message& response);
 
   TlsCredentials tls_;
+  ReportFetcher fetch_reports_;
   GenerationFilter generations_;
+  bool has_silent_member_ = false;  // Its generation is unknown.
   std::map<Endpoint, std::shared_ptr<grpc::Channel>> channels_;
 };
 

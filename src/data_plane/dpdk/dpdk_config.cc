@@ -82,6 +82,12 @@ Expected<DeviceOptions> parse_device(std::string_view text) {
                     quote_text(name));
 }
 
+bool bypasses_kernel(const DpdkConfig& config) {
+  return std::ranges::none_of(config.ports, [](const DpdkPortConfig& port) {
+    return port.device.name.starts_with("net_af_packet");
+  });
+}
+
 DpdkConfig read_dpdk_config(FieldReader& reader, DataPath data_path) {
   if (data_path == DataPath::dpdk && !reader.has_field("dpdk")) {
     reader.reject_field("dpdk",

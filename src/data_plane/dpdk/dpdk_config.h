@@ -30,6 +30,9 @@ struct DpdkConfig {
 // Accepts a PCI address or the name of a virtual device, followed by its driver's arguments.
 [[nodiscard]] Expected<DeviceOptions> parse_device(std::string_view text);
 
+// Whether no port's driver makes a system call for its frames.
+[[nodiscard]] bool bypasses_kernel(const DpdkConfig& config);
+
 // The section is required with DataPath::dpdk, and is only validated otherwise.
 [[nodiscard]] DpdkConfig read_dpdk_config(FieldReader& reader, DataPath data_path);
 

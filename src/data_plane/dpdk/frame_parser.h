@@ -30,10 +30,11 @@ struct PlainPacket {
                    : std::memcmp(get_destination_bytes(), expected, IpAddress::ipv6_size) == 0;
   }
   void read_source(Endpoint& source) const {
+    // An assignment would copy a temporary object right after writing it, which stalls the CPU.
     if (is_ipv4) {
-      source.address = IpAddress::read_ipv4(get_source_bytes());
+      new (&source.address) IpAddress(IpAddress::read_ipv4(get_source_bytes()));
     } else {
-      source.address = IpAddress::read_ipv6(get_source_bytes());
+      new (&source.address) IpAddress(IpAddress::read_ipv6(get_source_bytes()));
     }
     source.port = source_port;
   }

@@ -6,9 +6,24 @@
 #include "data_plane/dpdk/device_driver.h"
 #include "data_plane/dpdk/tap_interface.h"
 #include "data_plane/packet_io/packet_thread.h"
+#include "shared/packet/prefetch.h"
 #include "shared/packet/rate_limiter.h"
 
 namespace ipsecgw {
+
+// Calls visit_frame with each received frame. Some frames earlier, it starts to load the three
+// cache lines from header_offset on, which the thread will overwrite.
+[[gnu::always_inline]] inline void visit_received_frames(std::span<const Frame> frames,
+                                                         std::ptrdiff_t header_offset,
+                                                         const auto& visit_frame) {
+  constexpr std::size_t prefetch_distance = 16;
+  for (std::size_t index = 0; index < frames.size() + prefetch_distance; ++index) {
+    if (index < frames.size()) {
+      prefetch_lines<3, PrefetchIntent::write>(frames[index].data + header_offset);
+    }
+    if (index >= prefetch_distance) visit_frame(frames[index - prefetch_distance]);
+  }
+}
 
 // What the queues of one port share.
 struct DevicePort {
@@ -65,6 +80,7 @@ class PortQueue {
   // Returns the leading elements of frames that it has set. The caller owns their buffers.
   [[nodiscard]] std::span<Frame> receive_frames(std::size_t port, std::span<Frame> frames);
   void free_frames(std::span<const Frame> frames) { driver_.free_buffers(frames); }
+  void drop_frames(std::span<const Frame> frames, DropReason reason);
   // Copies frame to the port's interface, within the limit of its class, and frees it.
   void pass_to_kernel(std::size_t port, const Frame& frame, bool is_for_gateway_address,
                       TimePoint current_time);
@@ -96,7 +112,6 @@ class PortQueue {
 
   [[nodiscard]] PortState* find_port(int interface_index) const;
   void append_frame(PortState& state, const Frame& frame);
-  void drop_frames(std::span<const Frame> frames, DropReason reason);
 
   DeviceDriver& driver_;
   const std::uint16_t index_;

@@ -7,6 +7,8 @@ namespace {
 
 // A flood that never lets the ring run empty still leaves most of the time to the worker.
 constexpr std::size_t max_port_read_count = 4096;
+// Under a standing backlog the queue cycles through more memory than the cache holds.
+constexpr std::size_t entry_prefetch_distance = 16;
 
 bool is_excess(ByteSpan payload) {
   return has_steered_header(payload) &&
@@ -19,21 +21,25 @@ WorkerReceiver::WorkerReceiver(Options options, PortQueue& queue, DropCounters& 
     : options_(std::move(options)),
       queue_(queue),
       drops_(drops),
-      link_entries_(options_.queue_size),
+      link_entries_(options_.queue_size + entry_prefetch_distance),
       link_datagrams_(batch_size) {}
 
 void WorkerReceiver::add_sibling(WorkerReceiver& sibling) { siblings_.push_back({&sibling}); }
 
 PacketThread::InputState WorkerReceiver::poll_datagrams(TimePoint current_time, bool is_stale) {
   bool is_backlogged = false;
-  bool has_input = false;
   for (std::size_t port = 0; port < queue_.get_port_count(); ++port) {
-    const std::size_t count = read_port(port, current_time);
-    has_input |= count != 0;
-    is_backlogged |= count >= max_port_read_count;
+    is_backlogged |= read_port(port, current_time) >= max_port_read_count;
   }
+  const bool has_sibling_input = std::ranges::any_of(
+      siblings_, [](const Sibling& sibling) { return !sibling.entries.empty(); });
   if (!siblings_.empty()) exchange_entries();
-  has_input |= link_count_ != 0 || !ledger_datagrams_.empty();
+  const bool has_input = link_count_ != 0 || !ledger_datagrams_.empty();
+  // A lone link segment is a front end's probe.
+  const bool has_packets =
+      link_count_ > 1 ||
+      (link_count_ == 1 &&
+       has_steered_header(link_entries_[first_index_ & (options_.queue_size - 1)].get_payload()));
   if (is_stale) [[unlikely]] {
     drops_.count_drop(DropReason::thread_stalled, ledger_datagrams_.size());
     for (; link_count_ != 0; --link_count_) {
@@ -50,7 +56,8 @@ PacketThread::InputState WorkerReceiver::poll_datagrams(TimePoint current_time, 
   if (link_count_ == 0) first_index_ = 0;  // The ring's first entries stay in the cache.
   using enum PacketThread::InputState;
   if (is_backlogged || link_count_ != 0) return backlogged;
-  return has_input ? drained : empty;
+  if (has_sibling_input || has_packets) return drained;
+  return has_input ? periodic : empty;
 }
 
 void WorkerReceiver::release_datagrams() {
@@ -59,50 +66,47 @@ void WorkerReceiver::release_datagrams() {
   finished_frames_.clear();
 }
 
-// The driver starts to load each frame. A burst is parsed after the next has been read, by when
-// those loads have finished.
-std::size_t WorkerReceiver::read_port(std::size_t port, TimePoint current_time) {
+[[gnu::flatten]] std::size_t WorkerReceiver::read_port(std::size_t port, TimePoint current_time) {
+  const MacAddress mac_address = queue_.get_interface(port).mac_address;
   std::size_t count = 0;
-  std::span<const Frame> frames = queue_.receive_frames(port, bursts_[0]);
-  for (std::size_t index = 1; !frames.empty(); ++index) {
+  while (count < max_port_read_count) {
+    const std::span<const Frame> frames = queue_.receive_frames(port, burst_);
+    if (frames.empty()) break;
+    visit_received_frames(frames, /*header_offset=*/0, [&](const Frame& frame) {
+      sort_frame(port, mac_address, frame, current_time);
+    });
     count += frames.size();
-    const bool has_more = frames.size() == receive_burst_size && count < max_port_read_count;
-    const std::span<const Frame> next_frames =
-        has_more ? queue_.receive_frames(port, bursts_[index % 2]) : std::span<Frame>();
-    sort_frames(port, std::exchange(frames, next_frames), current_time);
+    if (frames.size() < receive_burst_size) break;
   }
   return count;
 }
 
-[[gnu::flatten]] void WorkerReceiver::sort_frames(std::size_t port, std::span<const Frame> frames,
-                                                  TimePoint current_time) {
-  const MacAddress mac_address = queue_.get_interface(port).mac_address;
-  for (const Frame& frame : frames) {
-    PlainPacket packet;
-    // The kernel answers a port probe, which is an empty datagram, as on the other paths.
-    if (!parse_plain_packet({frame.data, frame.size}, mac_address, packet) ||
-        !packet.has_destination(options_.address) || packet.get_payload().empty()) [[unlikely]] {
-      queue_.pass_to_kernel(port, frame, /*is_for_gateway_address=*/false, current_time);
-      continue;
-    }
-    // Most entries are written once, in place: a copy right after the writes would stall the CPU.
-    const bool is_direct =
-        packet.destination_port == options_.link_port && 2 * link_count_ < options_.queue_size;
-    Entry& entry = is_direct
-                       ? link_entries_[(first_index_ + link_count_++) & (options_.queue_size - 1)]
-                       : other_entry_;
-    entry.payload = packet.get_payload().data();
-    entry.buffer = frame.buffer;
-    entry.receive_time = current_time;
-    packet.read_source(entry.source);
-    entry.payload_size = static_cast<std::uint16_t>(packet.get_payload().size());
-    entry.destination_port = packet.destination_port;
-    if (is_direct) continue;
-    if (has_port(entry.destination_port)) {
-      accept_entry(entry);
-    } else if (!pass_to_sibling(entry)) {
-      queue_.pass_to_kernel(port, frame, /*is_for_gateway_address=*/false, current_time);
-    }
+inline void WorkerReceiver::sort_frame(std::size_t port, const MacAddress& mac_address,
+                                       const Frame& frame, TimePoint current_time) {
+  PlainPacket packet;
+  // The kernel answers a port probe, which is an empty datagram, as on the other paths.
+  if (!parse_plain_packet({frame.data, frame.size}, mac_address, packet) ||
+      !packet.has_destination(options_.address) || packet.get_payload().empty()) [[unlikely]] {
+    queue_.pass_to_kernel(port, frame, /*is_for_gateway_address=*/false, current_time);
+    return;
+  }
+  // Most entries are written once, in place: a copy right after the writes would stall the CPU.
+  const bool is_direct =
+      packet.destination_port == options_.link_port && 2 * link_count_ < options_.queue_size;
+  Entry& entry = is_direct
+                     ? link_entries_[(first_index_ + link_count_++) & (options_.queue_size - 1)]
+                     : other_entry_;
+  entry.payload = packet.get_payload().data();
+  entry.buffer = frame.buffer;
+  entry.receive_time = current_time;
+  packet.read_source(entry.source);
+  entry.payload_size = static_cast<std::uint16_t>(packet.get_payload().size());
+  entry.destination_port = packet.destination_port;
+  if (is_direct) return prefetch_line<PrefetchIntent::write>(&entry + entry_prefetch_distance);
+  if (has_port(entry.destination_port)) {
+    accept_entry(entry);
+  } else if (!pass_to_sibling(entry)) {
+    queue_.pass_to_kernel(port, frame, /*is_for_gateway_address=*/false, current_time);
   }
 }
 
@@ -162,6 +166,7 @@ void WorkerReceiver::drop_entry(const Entry& entry, DropReason reason) {
   const std::span datagrams = std::span(link_datagrams_).first(std::min(link_count_, batch_size));
   for (ReceivedDatagram& datagram : datagrams) {
     const Entry& entry = link_entries_[first_index_++ & (options_.queue_size - 1)];
+    prefetch_line(&entry + entry_prefetch_distance);
     datagram.source = entry.source;
     datagram.payload = entry.get_payload();
     // A sibling may have read its clock after this thread.

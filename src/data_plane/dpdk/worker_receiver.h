@@ -40,7 +40,7 @@ class WorkerReceiver {
   void release_datagrams();
 
  private:
-  static constexpr std::size_t receive_burst_size = 32;
+  static constexpr std::size_t receive_burst_size = 128;
 
   struct Entry {
     // It has all that a handler needs, because the frame may have left the cache by then.
@@ -60,7 +60,8 @@ class WorkerReceiver {
 
   // Returns the number of frames that it has read.
   std::size_t read_port(std::size_t port, TimePoint current_time);
-  void sort_frames(std::size_t port, std::span<const Frame> frames, TimePoint current_time);
+  void sort_frame(std::size_t port, const MacAddress& mac_address, const Frame& frame,
+                  TimePoint current_time);
   [[nodiscard]] bool has_port(std::uint16_t port) const {
     return port == options_.link_port || port == options_.ledger_port;
   }
@@ -80,9 +81,9 @@ class WorkerReceiver {
   std::vector<Entry> inbox_;  // Guarded by inbox_mutex_.
   std::vector<Entry> taken_inbox_;
 
-  std::array<std::array<Frame, receive_burst_size>, 2> bursts_;
+  std::array<Frame, receive_burst_size> burst_;
   Entry other_entry_;
-  std::vector<Entry> link_entries_;  // A ring.
+  std::vector<Entry> link_entries_;  // A ring of queue_size, and room for prefetches.
   std::size_t first_index_ = 0;
   std::size_t link_count_ = 0;
   std::vector<ReceivedDatagram> link_datagrams_;

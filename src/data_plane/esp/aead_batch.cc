@@ -8,7 +8,17 @@ namespace {
 constexpr std::size_t max_small_size = 128;
 constexpr std::size_t small_prefetch_distance = 4;
 constexpr std::size_t large_prefetch_distance = 2;
+constexpr std::size_t payload_prefetch_distance = 4;
 constexpr std::size_t max_payload_prefetch_size = 1536;
+
+void prefetch_payload(const AeadJob& job) {
+  const ByteSpan message(job.input, job.size + AesGcmKey::tag_size);
+  if (job.input == job.output) {
+    prefetch_bytes<PrefetchIntent::write>(message, max_payload_prefetch_size);
+  } else {
+    prefetch_bytes(message, max_payload_prefetch_size);
+  }
+}
 
 }  // namespace
 
@@ -28,13 +38,21 @@ void AeadBatch::run_jobs() {
     if (index >= small_count) return;
     const AeadJob& job = *small_jobs[index];
     job.transform->prefetch_key<max_small_size>();
-    prefetch_lines<2>(job.input + cache_line_size);
+    if (job.input == job.output) {
+      prefetch_lines<2, PrefetchIntent::write>(job.input + cache_line_size);
+    } else {
+      prefetch_lines<2>(job.input + cache_line_size);
+    }
   };
   const auto prefetch_large = [&](std::size_t index) {
-    if (index >= large_count) return;
-    const AeadJob& job = *large_jobs[index];
-    job.transform->prefetch_key();
-    prefetch_bytes({job.input, job.size + AesGcmKey::tag_size}, max_payload_prefetch_size);
+    if (index < large_count) large_jobs[index]->transform->prefetch_key();
+  };
+  // Small packets leave the memory bus idle, so the large payloads start to load between them.
+  std::size_t loaded_count = 0;
+  const auto prefetch_payloads = [&](std::size_t end_index) {
+    while (loaded_count < std::min(end_index, large_count)) {
+      prefetch_payload(*large_jobs[loaded_count++]);
+    }
   };
   const auto run_job = [](AeadJob& job) {
     if constexpr (IsEncryption) {
@@ -47,10 +65,12 @@ void AeadBatch::run_jobs() {
   for (std::size_t index = 0; index < large_prefetch_distance; ++index) prefetch_large(index);
   for (std::size_t index = 0; index < small_count; ++index) {
     prefetch_small(index + small_prefetch_distance);
+    prefetch_payloads(index / 2);
     run_job(*small_jobs[index]);
   }
   for (std::size_t index = 0; index < large_count; ++index) {
     prefetch_large(index + large_prefetch_distance);
+    prefetch_payloads(std::max(index + payload_prefetch_distance, loaded_count + index % 2));
     run_job(*large_jobs[index]);
   }
 }

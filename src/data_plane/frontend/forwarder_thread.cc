@@ -37,6 +37,7 @@ Expected<std::unique_ptr<ForwarderThread>> ForwarderThread::start(EventLoop& loo
 
 ForwarderThread::~ForwarderThread() {
   if (thread_) thread_->stop();
+  if (port_edge_) port_edge_->stop_threads();
 }
 
 Expected<void> ForwarderThread::start_thread(const FrontendConfig& config,
@@ -65,6 +66,7 @@ Expected<void> ForwarderThread::start_thread(const FrontendConfig& config,
   thread_->discard_input_after_stall(stall_timeout, counters_.drops);
   thread_->start("forwarder",
                  [this](TimePoint current_time) { return finish_iteration(current_time); });
+  if (port_edge_) RETURN_IF_ERROR(port_edge_->start_threads(config, stall_timeout));
   if (config.forwarder_core) return thread_->pin_to_core(*config.forwarder_core, "forwarder_core");
   return {};
 }
@@ -204,18 +206,23 @@ void ForwarderThread::post_events() {
   const auto status_time = events.silent_owners ? std::optional(Clock::now()) : std::nullopt;
   loop_.post_task([this, status_time, events = std::move(events)]() mutable {
     handlers_.handle_events(std::move(events));
-    thread_->post_task([this, status_time] {
-      are_events_in_flight_ = false;
-      if (status_time) maintain_steering(*status_time);
-    });
+    const auto return_to_forwarder = [this, status_time] {
+      thread_->post_task([this, status_time] {
+        are_events_in_flight_ = false;
+        if (status_time) maintain_steering(*status_time);
+      });
+    };
+    // A steering thread that hangs stops the statuses, like any other thread.
+    if (port_edge_ && status_time) return port_edge_->pass_through_threads(return_to_forwarder);
+    return_to_forwarder();
   });
 }
 
-// The status of status_time has passed through both threads. The lease ends before the front end
+// The status of status_time has passed through all threads. The lease ends before the front end
 // can be evicted for a silence that follows it.
 void ForwarderThread::maintain_steering(TimePoint status_time) {
   if (port_edge_) {
-    if (port_edge_->get_steering().take_traffic_flag()) forwarder_->record_edge_traffic();
+    if (port_edge_->get_steering().collect_counts()) forwarder_->record_edge_traffic();
     set_lease(edge_ && forwarder_->is_member() ? status_time + lease_duration_ : TimePoint());
   }
   if (!steering_) return;

@@ -24,6 +24,9 @@ constexpr TimePoint virtual_time{1h};
 constexpr CalibrationPlan relay_plan{.round_count = 64, .quantile = 0, .load_factor = 3};
 // The program wakes no thread. See journal/capacity-calibration.md.
 constexpr CalibrationPlan direct_plan{.round_count = 64, .quantile = 0, .load_factor = 1};
+// The factor covers the driver, and tables that have left the cache. Neither depends on the size.
+constexpr CalibrationPlan dpdk_plan{
+    .round_count = 64, .quantile = 0.5, .load_factor = 2.5, .byte_load_factor = 1};
 
 // A forwarder between sockets that play its workers, and one that plays the peers and VTEPs.
 class Calibration {
@@ -46,7 +49,9 @@ class Calibration {
     if (config.data_path == DataPath::direct) RETURN_IF_ERROR(attach_program(mtu));
     forwarder_.emplace(
         ForwarderConfig{.incarnation = incarnation_, .mtu = mtu, .mirror = steering_.get()},
-        *link_socket_, counters_, virtual_time);
+        config.data_path == DataPath::dpdk ? static_cast<DatagramOutput&>(discarding_link_)
+                                           : *link_socket_,
+        counters_, virtual_time);
     forwarder_->handle_message({}, make_steering_update(), virtual_time);
     forwarder_->get_packet_router().open_edge(
         {.ike = *nat_t_socket_, .nat_t = *nat_t_socket_, .vxlan = *vxlan_socket_});
@@ -71,6 +76,25 @@ class Calibration {
     return cost;
   }
 
+  // The router runs the steering function of the ports, and also copies each packet.
+  BatchCost run_memory_batch(std::size_t packet_size) {
+    EdgeBatch batch = make_edge_batch(packet_size);
+    std::array<std::vector<ReceivedDatagram>, 2> inputs;  // ESP and VXLAN.
+    for (std::size_t index = 0; index < batch.payloads.size(); ++index) {
+      inputs.at(index % 2).push_back({remote_socket_->get_local_endpoint(),
+                                      batch.datagrams[index].destination, batch.payloads[index]});
+    }
+    std::ranges::for_each(inputs, evict_payloads);
+    PacketRouter& router = forwarder_->get_packet_router();
+    const std::uint64_t drop_count = counters_.drops.get_total_count();
+    const Duration start_time = read_thread_cpu_time();
+    router.handle_nat_t_datagrams(inputs[0], virtual_time);
+    router.handle_vxlan_datagrams(inputs[1]);
+    std::ignore = forwarder_->finish_iteration(virtual_time);
+    const Duration cpu_time = read_thread_cpu_time() - start_time;
+    return {cpu_time, batch.datagrams.size() - (counters_.drops.get_total_count() - drop_count)};
+  }
+
   BatchCost run_relayed_batch(std::size_t packet_size) {
     send_packets(make_edge_batch(packet_size));
     PacketRouter& router = forwarder_->get_packet_router();
@@ -91,6 +115,10 @@ class Calibration {
     WorkerId id;
     std::unique_ptr<UdpSocket> socket;
     std::optional<LinkPort> port;
+  };
+
+  struct DiscardingLink final : DatagramOutput {
+    void send_batch(std::span<const OutgoingDatagram> /*datagrams*/) override {}
   };
 
   struct EdgeBatch {
@@ -184,6 +212,7 @@ class Calibration {
   std::unique_ptr<UdpSocket> nat_t_socket_;
   std::unique_ptr<UdpSocket> vxlan_socket_;
   std::unique_ptr<UdpSocket> link_socket_;
+  DiscardingLink discarding_link_;
   std::array<Worker, worker_count> workers_;
   std::unique_ptr<KernelSteering> steering_;
   std::optional<Forwarder> forwarder_;
@@ -205,22 +234,28 @@ Expected<unsigned> count_steering_cores(const EdgeConfig& edge) {
 
 }  // namespace
 
-Expected<proto::CostModel> calibrate_frontend(const FrontendConfig& config, double cpu_share) {
-  const bool is_direct = config.data_path == DataPath::direct;
-  if (is_direct) {
+Expected<proto::CostModel> calibrate_frontend(FrontendConfig config, double cpu_share) {
+  // net_af_packet passes each frame to the kernel on the packet thread, as the relay does.
+  if (config.data_path == DataPath::dpdk && !bypasses_kernel(config.dpdk))
+    config.data_path = DataPath::relay;
+  CalibrationPlan plan = relay_plan;
+  auto run_path_batch = &Calibration::run_relayed_batch;
+  if (config.data_path == DataPath::direct) {
     ASSIGN_OR_RETURN(cpu_share, count_steering_cores(config.edge));
+    plan = direct_plan;
+    run_path_batch = &Calibration::run_steered_batch;
+  } else if (config.data_path == DataPath::dpdk) {
+    plan = dpdk_plan;
+    run_path_batch = &Calibration::run_memory_batch;
   }
   Calibration calibration;
   RETURN_IF_ERROR(calibration.start_forwarder(config));
   proto::CostModel model;
   model.set_cpu_share(static_cast<float>(cpu_share));
   const auto run_batch = [&](std::size_t /*workload_index*/, std::size_t packet_size) {
-    return is_direct ? calibration.run_steered_batch(packet_size)
-                     : calibration.run_relayed_batch(packet_size);
+    return (calibration.*run_path_batch)(packet_size);
   };
-  ASSIGN_OR_RETURN(
-      const auto costs,
-      measure_packet_costs(/*workload_count=*/1, is_direct ? direct_plan : relay_plan, run_batch));
+  ASSIGN_OR_RETURN(const auto costs, measure_packet_costs(/*workload_count=*/1, plan, run_batch));
   *model.add_costs() = costs.front();
   return model;
 }

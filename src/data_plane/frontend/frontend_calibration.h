@@ -10,7 +10,7 @@ namespace ipsecgw {
 // sockets on config.address. Each packet is its own datagram at the edge, because a
 // commitment does not oblige a tunnel to send runs that segmentation offload could merge.
 // cpu_share is that of the packet thread. On the direct path, the result has the steering cores.
-[[nodiscard]] Expected<proto::CostModel> calibrate_frontend(const FrontendConfig& config,
+[[nodiscard]] Expected<proto::CostModel> calibrate_frontend(FrontendConfig config,
                                                             double cpu_share);
 
 }  // namespace ipsecgw

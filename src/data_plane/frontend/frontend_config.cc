@@ -80,6 +80,24 @@ EdgeConfig read_edge_config(FieldReader& reader) {
   return edge;
 }
 
+void read_steering_threads(FieldReader& reader, FrontendConfig& config) {
+  constexpr std::uint32_t max_thread_count = 64;
+  config.steering_thread_count =
+      reader.read_optional("steering_threads", IntegerParser<std::uint32_t>{1, max_thread_count})
+          .value_or(1);
+  config.steering_cores =
+      reader.read_optional_list("steering_cores", IntegerParser<int>{0, max_core_index});
+  const std::size_t further_count = config.steering_thread_count - 1;
+  if (further_count != 0 && config.data_path != DataPath::dpdk) {
+    reader.reject_field("steering_threads", "a value above 1 needs `data_path: dpdk`");
+  } else if (!config.steering_cores.empty() && config.steering_cores.size() != further_count) {
+    reader.reject_field(
+        "steering_cores",
+        fmt::format("expected one core for each of the {} steering threads after the first, got {}",
+                    further_count, config.steering_cores.size()));
+  }
+}
+
 }  // namespace
 
 Expected<FrontendConfig> read_frontend_config(FieldReader& reader) {
@@ -102,11 +120,13 @@ Expected<FrontendConfig> read_frontend_config(FieldReader& reader) {
       .underlay_mtu = settings::underlay_mtu.read_value(reader),
       .edge = read_edge_config(reader),
       .capacity = read_capacity_override(reader),
+      .link = read_link_settings(reader),
       .advertised_gateway_address = read_advertised_address(reader, "advertised_gateway_address"),
       .advertised_vxlan_address = read_advertised_address(reader, "advertised_vxlan_address")};
   reject_wildcard(reader, "address", config.address);
   read_outside_fields(reader, config);
   config.dpdk = read_dpdk_config(reader, config.data_path);
+  read_steering_threads(reader, config);
   RETURN_IF_ERROR(reader.get_status());
   return config;
 }

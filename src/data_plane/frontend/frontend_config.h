@@ -51,11 +51,15 @@ struct FrontendConfig {
   std::size_t underlay_mtu = ethernet_mtu;
   EdgeConfig edge;
   CapacityOverride capacity;
+  LinkSettings link;
   // The group's addresses, if a NAT or a load balancer translates them to those of edge. The front
   // ends of the group then share only these and the ports.
   std::optional<IpAddress> advertised_gateway_address;
   std::optional<IpAddress> advertised_vxlan_address;
   DpdkConfig dpdk;
+  // steering_threads: on DPDK, each has a queue of every port. The first is the forwarder's.
+  std::uint32_t steering_thread_count = 1;
+  std::vector<int> steering_cores;  // Empty, or the only core of each thread after the first.
 };
 
 // `address`, the three endpoints and the required fields of MemberConfig have no default.

@@ -8,7 +8,7 @@
 #include "data_plane/frontend/probe_sockets.h"
 #include "data_plane/frontend/sibling_watchdog.h"
 #include "data_plane/packet_io/routing/network_interface.h"
-#include "data_plane/rate_control/interface_cost.h"
+#include "data_plane/rate_control/link_budget.h"
 #include "data_plane/steering/frontend_control.h"
 #include "shared/capacity/cpu_quota.h"
 #include "shared/common/asio_event_loop.h"
@@ -56,9 +56,12 @@ proto::FrontendRecord make_frontend_record(const FrontendConfig& config,
   return record;
 }
 
-// Both directions of a tunnel go to the nodes, and return from those on the relay.
+// Both directions of a tunnel go to the nodes, and return from those on the relay. On the other
+// paths, the counts of that return cover a node on the same interfaces.
 std::vector<NetworkLoad> list_network_loads(const FrontendConfig& config) {
-  return {{{find_interface_name(config.address).value_or("")}, 2, 2},
+  const std::size_t internal_count =
+      config.link.shares_interfaces && config.data_path == DataPath::relay ? 4 : 2;
+  return {{{find_interface_name(config.address).value_or("")}, internal_count, internal_count},
           {list_side_interfaces(config.edge, peer_side_index), 1, 1},
           {list_side_interfaces(config.edge, tenant_side_index), 1, 1}};
 }
@@ -92,7 +95,7 @@ class FrontendProcess {
     const IncarnationId incarnation = IncarnationId::generate(random);
     RETURN_IF_ERROR(check_outside_interfaces(config_.edge.interface_names, config_.underlay_mtu));
     ASSIGN_OR_RETURN(cost_model_, calibrate_frontend(config_, cpu_share_));
-    if (config_.data_path == DataPath::direct) {
+    if (config_.data_path != DataPath::relay) {
       FrontendConfig relay_config = config_;
       relay_config.data_path = DataPath::relay;
       ASSIGN_OR_RETURN(transit_cost_model_, calibrate_frontend(relay_config, cpu_share_));
@@ -166,8 +169,7 @@ class FrontendProcess {
                                                    .on_other_generation = leave_with_history,
                                                    .siblings = config_.siblings}));
     // Once the watchdog is open, a sibling kills this process if it blocks.
-    const std::vector<InterfaceUse> interface_uses =
-        read_interface_uses(list_network_loads(config_));
+    const double link_budget = read_link_budget(list_network_loads(config_), config_.link);
     ASSIGN_OR_RETURN(probe_sockets_, ProbeSockets::open(config_.edge, make_group_record(config_)));
     ASSIGN_OR_RETURN(SiblingWatchdog watchdog,
                      SiblingWatchdog::open(config_.edge.nat_t_endpoint,
@@ -175,17 +177,16 @@ class FrontendProcess {
     watchdog_.emplace(std::move(watchdog));
     // One of N siblings has an index of at least N - 1, and admission assumes that every front end
     // of a group is like the weakest. So together they stay within the interfaces' speeds.
-    if (config_.data_path == DataPath::direct) {  // Siblings also share the steering cores.
-      cost_model_.set_cpu_share(cost_model_.cpu_share() /
-                                static_cast<float>(watchdog_->get_index() + 1));
-    }
-    const proto::CostModel cost_model =
-        apply_interface_speeds(cost_model_, interface_uses, watchdog_->get_index() + 1);
+    const auto sibling_count = static_cast<float>(watchdog_->get_index() + 1);
+    if (config_.data_path == DataPath::direct)  // Siblings also share the steering cores.
+      cost_model_.set_cpu_share(cost_model_.cpu_share() / sibling_count);
+    cost_model_.set_link_bits_per_second(link_budget / sibling_count);
+    warn_of_excessive_override(config_.capacity, cost_model_, /*thread_count=*/1);
     proto::FrontendRecord record =
-        make_frontend_record(config_, incarnation, cost_model, forwarder_->get_link_endpoint());
+        make_frontend_record(config_, incarnation, cost_model_, forwarder_->get_link_endpoint());
     if (transit_cost_model_) {
-      *record.mutable_transit_cost_model() =
-          apply_interface_speeds(*transit_cost_model_, interface_uses, watchdog_->get_index() + 1);
+      transit_cost_model_->set_link_bits_per_second(cost_model_.link_bits_per_second());
+      *record.mutable_transit_cost_model() = *transit_cost_model_;
     }
     control_.emplace(loop_, *transport_, record, config_.member.failure_timeout,
                      std::bind_front(&ForwarderThread::post_message, forwarder_.get()),

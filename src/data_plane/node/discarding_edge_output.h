@@ -6,11 +6,12 @@
 namespace ipsecgw {
 
 // Sends as EthernetOutput does, but to a MAC address that the socket's loopback interface does not
-// have, so the kernel discards every frame.
+// have, so the kernel discards every frame. Without a socket, it discards them itself.
 class DiscardingEdgeOutput final : public EdgeOutput, public FramePort {
  public:
+  DiscardingEdgeOutput() = default;
   DiscardingEdgeOutput(PacketSocket socket, DropCounters& drops)
-      : sender_(std::move(socket), drops) {}
+      : sender_(std::in_place, std::move(socket), drops) {}
 
   MutableByteSpan reserve_datagram(const EdgeHeader& header, std::size_t payload_size) override {
     return writer_.reserve_datagram(header, payload_size);
@@ -23,7 +24,7 @@ class DiscardingEdgeOutput final : public EdgeOutput, public FramePort {
 
   bool flush_datagrams() override {
     queue_runs();
-    const bool is_complete = sender_.flush_frames();
+    const bool is_complete = !sender_ || sender_->flush_frames();
     writer_.clear_runs();
     return is_complete;
   }
@@ -38,10 +39,10 @@ class DiscardingEdgeOutput final : public EdgeOutput, public FramePort {
   [[nodiscard]] std::uint32_t get_route_version() const override { return 0; }
   void queue_frames(std::span<const Frame> frames) override {
     queue_runs();
-    sender_.queue_frames(frames);
+    if (sender_) sender_->queue_frames(frames);
   }
   void discard_frames(std::span<const Frame> /*frames*/) override {}
-  [[nodiscard]] std::size_t get_max_held_buffer_count() const override { return 0; }
+  [[nodiscard]] std::size_t get_max_held_buffer_count() const override { return SIZE_MAX; }
 
  private:
   static constexpr EthernetLink link{.destination_mac = {{2, 0, 0, 0, 0, 1}}, .mtu = UINT16_MAX};
@@ -49,13 +50,15 @@ class DiscardingEdgeOutput final : public EdgeOutput, public FramePort {
   void queue_runs() {
     for (const DatagramRun& run : writer_.get_runs()) {
       writer_.write_frames(run, link, /*uses_gso=*/false, packet_id_,
-                           [this](const OutgoingFrame& frame) { sender_.queue_frame(frame); });
+                           [this](const OutgoingFrame& frame) {
+                             if (sender_) sender_->queue_frame(frame);
+                           });
     }
     writer_.close_runs();
   }
 
   FrameWriter writer_;
-  InterfaceSender sender_;
+  std::optional<InterfaceSender> sender_;
   std::uint32_t packet_id_ = 0;
 };
 

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "data_plane/node/bgp_responder.h"
 #include "data_plane/node/frontend_directory.h"
 #include "data_plane/node/installed_sa_set.h"
 #include "data_plane/node/keepalive_sender.h"
@@ -54,6 +55,14 @@ struct alignas(64) HostedTunnel {
            });
   }
 
+  // Whether the device may send from source, as far as the selectors of its SAs do not decide that.
+  [[nodiscard]] bool is_source_allowed(const IpAddress& source) const {
+    if (!settings.has_bgp && !sas.has_wide_selectors()) [[likely]]
+      return settings.routes.is_source_allowed(source, index);
+    return !settings.is_in_address_pool(source) &&
+           settings.routes.has_source_route(source, index, learned_prefixes);
+  }
+
   // Starts loading what the fast path reads.
   void prefetch_counters() const {
     __builtin_prefetch(&traffic);
@@ -89,6 +98,9 @@ struct alignas(64) HostedTunnel {
   MtuProbeState mtu_probe;
   std::vector<InsideAddress> inside_addresses;  // Not in settings, which every packet loads.
   RateLimiter icmp_error_limiter{1ms, /*burst_size=*/100};
+  RateLimiter host_packet_limiter{5ms, /*burst_size=*/128};  // For packets to its shard.
+  LearnedPrefixes learned_prefixes;  // Those of the installed session record.
+  BgpResponder bgp_responder;
   // The offered counts at the last load report.
   TrafficCount reported_inbound_count;
   TrafficCount reported_outbound_count;

@@ -10,7 +10,8 @@ namespace ipsecgw {
 struct HostedTunnelSettings {
   // Whether a packet to destination goes to a front end, which finds its tunnel or drops it.
   [[nodiscard]] bool is_transit(const IpAddress& destination) const {
-    return allows_transit && !routes.is_behind_vtep(destination);
+    return (allows_transit && !routes.is_behind_vtep(destination)) ||
+           service_address == destination;
   }
   // Whether address is behind a VTEP and outside the network's selectors. Requires has_selectors.
   [[nodiscard]] bool is_excluded(const IpAddress& address) const {
@@ -20,6 +21,9 @@ struct HostedTunnelSettings {
   [[nodiscard]] bool may_be_assigned(const IpAddress& address) const {
     return is_within(tunnel_prefixes, address) || routes.is_behind_vtep(address);
   }
+  [[nodiscard]] bool is_in_address_pool(const IpAddress& address) const {
+    return !address_pools.empty() && is_within(address_pools, address);
+  }
 
   NetworkUid network_uid = 0;
   Vni vni = 0;
@@ -28,10 +32,13 @@ struct HostedTunnelSettings {
   bool allows_transit = false;
   bool has_inside_addresses = false;
   bool has_selectors = false;
+  bool has_bgp = false;
+  std::optional<IpAddress> service_address;  // Only if a service peer may be behind the tunnel.
   TenantRoutes routes;
-  // The outermost of the network's, if transit makes those of the child SAs wider.
+  // The outermost of the network's, if transit or BGP makes those of the child SAs wider.
   std::vector<IpPrefix> selectors;
   std::vector<IpPrefix> tunnel_prefixes;  // The outermost of TunnelSpec's.
+  std::vector<IpPrefix> address_pools;    // The same.
 
   // No packet reads the rest.
   Revision revision = -1;

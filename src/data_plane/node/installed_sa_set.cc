@@ -8,6 +8,7 @@ std::vector<InstalledSaSet::Child> InstalledSaSet::replace_sas(const proto::SaSe
                                                                HugePagePool& pool,
                                                                LedgerReplicator& ledger) {
   is_registered_ = false;
+  has_wide_selectors_ = sa_set.has_learned_prefixes();
   pending_inbound_spis_.assign(sa_set.pending_inbound_spis().begin(),
                                sa_set.pending_inbound_spis().end());
   auto previous_children = std::exchange(children_, {});

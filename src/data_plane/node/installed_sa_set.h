@@ -23,9 +23,6 @@ class InstalledSaSet {
                                                LedgerReplicator& ledger);
 
   // Each returns null if no SA matches.
-  [[nodiscard]] InstalledSa* find_sa(SaId sa_id) const {
-    return find_child([&](const Child& child) { return child.sa->get_id() == sa_id; });
-  }
   [[nodiscard]] InstalledSa* find_inbound_sa(Spi spi) const {
     return find_child([&](const Child& child) { return child.inbound_spi == spi; });
   }
@@ -55,6 +52,8 @@ class InstalledSaSet {
   }
   // Of the newest SA.
   [[nodiscard]] proto::EspCipher get_cipher() const { return cipher_; }
+  // Whether the selectors are those of a tunnel with BGP, which its spec may no longer say.
+  [[nodiscard]] bool has_wide_selectors() const { return has_wide_selectors_; }
 
   // Whether all SAs can carry packets.
   [[nodiscard]] bool is_registered() const { return is_registered_; }
@@ -71,6 +70,7 @@ class InstalledSaSet {
   absl::InlinedVector<Child, 2> children_;
   std::vector<Spi> pending_inbound_spis_;
   bool is_registered_ = true;
+  bool has_wide_selectors_ = false;
   proto::EspCipher cipher_ = proto::ESP_CIPHER_UNSPECIFIED;
 };
 

@@ -41,14 +41,17 @@ void LoadMeter::scan_tunnels(TimePoint current_time) {
 // can add up to more than the worker's. They are scaled down to it.
 void LoadMeter::finish_scan() {
   double total = 0;
+  double link_total = 0;
   double bits_per_second = 0;
   for (const auto& [cipher, rates] : std::exchange(totals_, {})) {
     total += capacity_.get_measured_utilization(rates.inbound, rates.outbound, cipher);
+    link_total += capacity_.get_measured_link_utilization(rates.inbound, rates.outbound);
     bits_per_second += rates.inbound.bits_per_second + rates.outbound.bits_per_second;
   }
   double tunnel_sum = 0;
   for (const auto& [utilization, index] : utilizations_) tunnel_sum += utilization;
   load_.emplace().set_utilization(static_cast<float>(total));
+  load_->set_link_utilization(static_cast<float>(link_total));
   load_->set_bits_per_second(static_cast<float>(bits_per_second));
 
   const auto end =

@@ -100,6 +100,8 @@ void NodeAgent::handle_message(const Member& sender, const proto::ControlMessage
          route_cache_.apply_update(message.route_table_update())) {
       handle_commands(controller, commands);
     }
+  } else if (message.has_host_packets()) {
+    pass_host_packets_to_workers(sender, message.host_packets());
   } else if (message.has_node_shares()) {
     // A deposed scheduler keeps sending them until it reaches the store.
     if (sender.incarnation == scheduler_) handle_shares(message.node_shares());
@@ -242,6 +244,7 @@ void NodeAgent::handle_worker_report(WorkerReport report) {
   for (const ReceivedPoll& poll : report.polls) failover_.handle_poll(report.worker.index, poll);
   collect_traffic(report.traffic);
   send_tunnel_statuses(std::move(report.statuses));
+  send_host_packets(std::move(report.host_packets));
   if (report.load) {
     const auto factor =
         correctors_[report.worker.index].add_report(report.load->utilization(), report.totals);
@@ -269,7 +272,6 @@ void NodeAgent::send_node_status() {
   proto::ControlMessage message;
   proto::NodeStatus& status = *message.mutable_node_status();
   *status.mutable_node() = descriptor_;
-  status.mutable_node()->set_fetches_route_tables(true);
   *status.mutable_owner() = to_proto(owner_.id);
   status.set_directive_revision(owner_.directive_revision);
   status.set_sequence_number(++status_count_);
@@ -378,6 +380,34 @@ void NodeAgent::collect_traffic(const TrafficBatch& batch) {
   // Controllers must know of the counts before the store shows that the tunnel has left.
   if (batch.has_departure && !owner_.has_reported_traffic && traffic_.has_unstored_traffic()) {
     send_node_status();
+  }
+}
+
+void NodeAgent::pass_host_packets_to_workers(const Member& sender,
+                                             const proto::HostPackets& packets) {
+  if (sender.role != Role::controller) return;
+  std::map<WorkerIndex, std::vector<proto::HostPacket>> batches;
+  for (const proto::HostPacket& packet : packets.packets()) {
+    // The last command may be from a controller that has since lost the shard.
+    shard_holders_[get_shard_index(packet.tunnel_index())] = sender.incarnation;
+    if (packet.worker_index() < workers_.size()) batches[packet.worker_index()].push_back(packet);
+  }
+  for (auto& [worker_index, batch] : batches) {
+    const HostBinding<WorkerHost>& worker = workers_[worker_index];
+    worker.post_task([host = worker.host, batch = std::move(batch)]() mutable {
+      host->queue_host_packets(std::move(batch));
+    });
+  }
+}
+
+void NodeAgent::send_host_packets(std::vector<proto::HostPacket> packets) {
+  std::map<IncarnationId, proto::ControlMessage> messages;
+  for (proto::HostPacket& packet : packets) {
+    const IncarnationId& holder = shard_holders_[get_shard_index(packet.tunnel_index())];
+    *messages[holder].mutable_host_packets()->add_packets() = std::move(packet);
+  }
+  for (auto& [controller, message] : messages) {
+    transport_.send_message(controller, std::move(message));
   }
 }
 

@@ -86,6 +86,8 @@ class NodeAgent {
   void collect_demand(WorkerIndex index, proto::WorkerDemand demand);
   void collect_traffic(const TrafficBatch& batch);
   void send_tunnel_statuses(StatusBatch statuses);
+  void pass_host_packets_to_workers(const Member& sender, const proto::HostPackets& packets);
+  void send_host_packets(std::vector<proto::HostPacket> packets);
 
   EventLoop& loop_;
   Transport& transport_;

@@ -17,7 +17,7 @@
 #include "data_plane/packet_io/packet_thread.h"
 #include "data_plane/packet_io/routing/network_interface.h"
 #include "data_plane/packet_io/udp_socket.h"
-#include "data_plane/rate_control/interface_cost.h"
+#include "data_plane/rate_control/link_budget.h"
 #include "shared/capacity/cpu_quota.h"
 #include "shared/common/asio_event_loop.h"
 #include "shared/common/blocking_call.h"
@@ -290,27 +290,34 @@ class DataPlane {
   std::optional<FileDescriptor> witness_descriptor_;  // Likewise.
 };
 
-// Both directions of a tunnel enter through the internal interface, and on the relay leave there.
+// Both directions of a tunnel enter through the internal interface, and on the relay leave there. A
+// front end on the same interfaces sends what a node receives, and receives what it sends.
 std::vector<NetworkLoad> list_network_loads(const NodeConfig& config) {
   const std::vector internal_names{find_interface_name(config.address).value_or("")};
-  if (config.data_path == DataPath::relay) return {{internal_names, 2, 2}};
-  return {{internal_names, 2, 0},
-          {config.outside_interfaces[peer_side_index], 0, 1},
-          {config.outside_interfaces[tenant_side_index], 0, 1}};
+  const std::size_t frontend_count = config.link.shares_interfaces ? 1 : 0;
+  if (config.data_path == DataPath::relay)
+    return {{internal_names, 2 + 2 * frontend_count, 2 + 2 * frontend_count}};
+  return {{internal_names, 2, 2 * frontend_count},
+          {config.outside_interfaces[peer_side_index], frontend_count, 1},
+          {config.outside_interfaces[tenant_side_index], frontend_count, 1}};
+}
+
+// net_af_packet passes each frame to the kernel, as the direct path does.
+DataPath select_calibrated_path(const NodeConfig& config) {
+  return config.data_path == DataPath::dpdk && !bypasses_kernel(config.dpdk) ? DataPath::direct
+                                                                             : config.data_path;
 }
 
 proto::NodeDescriptor make_descriptor(const NodeConfig& config, const IncarnationId& incarnation,
-                                      const proto::CostModel& cost_model,
-                                      const DataPlane& data_plane) {
+                                      proto::CostModel cost_model, const DataPlane& data_plane) {
   proto::NodeDescriptor descriptor;
   *descriptor.mutable_incarnation() = to_proto(incarnation);
   descriptor.set_name(config.member.name);
   descriptor.set_failure_domain(config.member.failure_domain);
   descriptor.set_rack(config.member.rack);
-  advertise_capacity(
-      apply_interface_speeds(cost_model, read_interface_uses(list_network_loads(config)),
-                             config.worker_count),
-      config.worker_count, config.capacity, descriptor);
+  cost_model.set_link_bits_per_second(read_link_budget(list_network_loads(config), config.link));
+  warn_of_excessive_override(config.capacity, cost_model, config.worker_count);
+  advertise_capacity(cost_model, config.worker_count, config.capacity, descriptor);
   data_plane.add_endpoints(descriptor);
   return descriptor;
 }
@@ -391,6 +398,7 @@ Expected<NodeConfig> read_node_config(FieldReader& reader) {
   config.ledger = {.failure_timeout = config.member.failure_timeout,
                    .min_round_interval = settings::ledger_interval.read_value(reader)};
   config.capacity = read_capacity_override(reader);
+  config.link = read_link_settings(reader);
   RETURN_IF_ERROR(reader.get_status());
   return config;
 }
@@ -402,8 +410,7 @@ Expected<void> run_node(const NodeConfig& config) {
   const double cpu_share = std::min(config.cpu_limit, read_thread_cpu_share(config.worker_count));
   ASSIGN_OR_RETURN(
       const proto::CostModel cost_model,
-      calibrate_worker(config.address, config.mtu, cpu_share,
-                       config.data_path == DataPath::relay ? DataPath::relay : DataPath::direct));
+      calibrate_worker(config.address, config.mtu, cpu_share, select_calibrated_path(config)));
   release_free_memory();
   SecureRandom random;
   AsioEventLoop loop;

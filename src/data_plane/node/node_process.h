@@ -29,6 +29,7 @@ struct NodeConfig {
   DpdkConfig dpdk;
   bool uses_af_xdp = true;
   CapacityOverride capacity;
+  LinkSettings link;
   std::size_t mtu = 1500;  // Of the internal network.
   std::size_t underlay_mtu = ethernet_mtu;
   Duration batch_interval = default_batch_interval;

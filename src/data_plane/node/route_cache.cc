@@ -17,6 +17,7 @@ std::shared_ptr<const IndexedRouteTable> build_table(const RouteTable* base,
   for (const proto::RouteEntry& entry : changes->entries()) {
     RouteTarget target;
     target.tunnel_indexes.assign(entry.tunnel_indexes().begin(), entry.tunnel_indexes().end());
+    target.is_shared = entry.is_shared();
     if (entry.has_vtep()) {
       target.next_hop = {to_endpoint(entry.vtep()), to_mac_address(entry.router_mac())};
     }

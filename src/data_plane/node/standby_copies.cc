@@ -6,6 +6,8 @@ namespace ipsecgw {
 namespace {
 
 constexpr std::size_t max_reports_per_cycle = 128;
+// It bounds the controllers' work for each status, whatever the number of tunnels.
+constexpr std::size_t max_copies_per_report = 8;
 
 }  // namespace
 
@@ -57,7 +59,9 @@ proto::TunnelStatus StandbyCopies::get_status(const proto::AcquireCommand& comma
 
 void StandbyCopies::report_next_copies(proto::TunnelStatuses& statuses) {
   auto position = copies_.upper_bound(last_reported_index_);
-  for (std::size_t count = 0; count * max_reports_per_cycle < copies_.size(); ++count, ++position) {
+  for (std::size_t count = 0;
+       count < max_copies_per_report && count * max_reports_per_cycle < copies_.size();
+       ++count, ++position) {
     if (position == copies_.end()) position = copies_.begin();
     *statuses.add_standbys() = get_status(position->second.command);
     last_reported_index_ = position->first;

@@ -34,14 +34,32 @@ const NextHop* TenantRoutes::find_next_hop_in_table(const IpAddress& destination
   return target != nullptr ? &target->next_hop : nullptr;
 }
 
+int TenantRoutes::get_vtep_match_length(const IpAddress& address) const {
+  if (only_route_)
+    return only_route_->destinations.contains(address) ? only_route_->prefix_length : -1;
+  return tables_.vtep_routes ? tables_.vtep_routes->get_match_length(address) : -1;
+}
+
+int TenantRoutes::get_tunnel_match_length(const IpAddress& address) const {
+  return tables_.tunnel_routes ? tables_.tunnel_routes->get_match_length(address) : -1;
+}
+
 bool TenantRoutes::is_behind_vtep(const IpAddress& destination) const {
-  const auto get_match_length = [&](const auto& table) {
-    return table ? table->get_match_length(destination) : -1;
-  };
-  const int route_length = only_route_ && only_route_->destinations.contains(destination)
-                               ? only_route_->prefix_length
-                               : get_match_length(tables_.vtep_routes);
-  return route_length > get_match_length(tables_.tunnel_routes);
+  return get_vtep_match_length(destination) > get_tunnel_match_length(destination);
+}
+
+bool TenantRoutes::has_source_route(const IpAddress& source, TunnelIndex tunnel_index,
+                                    const LearnedPrefixes& learned_prefixes) const {
+  const RouteTarget* target =
+      tables_.tunnel_routes ? tables_.tunnel_routes->find_longest_match(source) : nullptr;
+  if (target != nullptr && std::ranges::count(target->tunnel_indexes, tunnel_index) != 0)
+    return true;
+  const int learned_length = learned_prefixes.get_match_length(source);
+  if (learned_length <= get_vtep_match_length(source)) return false;
+  if (target == nullptr) return true;
+  const int configured_length = get_tunnel_match_length(source);
+  return learned_length > configured_length ||
+         (learned_length == configured_length && target->is_shared);
 }
 
 // A source without a route is a router's, whose ICMP error the selectors have admitted.

@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <variant>
 
 #include "shared/packet/address_range.h"
 #include "shared/packet/route_table.h"
@@ -31,6 +32,9 @@ struct SharedRoutes {
   std::shared_ptr<const IndexedRouteTable> vtep_routes;
   std::shared_ptr<const IndexedRouteTable> tunnel_routes;
 };
+
+// The prefixes that one tunnel has learned by BGP, whether or not their routes are the best.
+using LearnedPrefixes = PrefixTable<std::monostate>;
 
 // The routes of a tenant network. A network with one route, the usual case, is looked up without
 // leaving this object, which saves the two cache misses of a hash table.
@@ -72,11 +76,20 @@ class TenantRoutes {
     return !tables_.tunnel_routes || is_source_allowed_by_table(source, tunnel_index);
   }
 
+  // The check for a tunnel whose selectors admit any source. Returns whether the longest remote
+  // prefix that contains source is the tunnel's, or a learned prefix contains source and no
+  // configured route takes precedence over that.
+  [[nodiscard]] bool has_source_route(const IpAddress& source, TunnelIndex tunnel_index,
+                                      const LearnedPrefixes& learned_prefixes) const;
+
   // Returns whether a route contains destination, and no longer remote prefix does.
   [[nodiscard]] bool is_behind_vtep(const IpAddress& destination) const;
 
  private:
   [[nodiscard]] const NextHop* find_next_hop_in_table(const IpAddress& destination) const;
+  // Each returns the length of the longest matching prefix, or -1.
+  [[nodiscard]] int get_vtep_match_length(const IpAddress& address) const;
+  [[nodiscard]] int get_tunnel_match_length(const IpAddress& address) const;
   [[nodiscard]] bool is_source_allowed_by_table(const IpAddress& source,
                                                 TunnelIndex tunnel_index) const;
 

@@ -367,7 +367,7 @@ TEST_F(TrafficTotalsTest, ReachTheStoreWithinItsBudgetAtFullScale) {
     EXPECT_LE(seconds, 40);
     EXPECT_TRUE(pass_count > 1 || write_count <= tunnel_count / traffic_chunk_size + 2)
         << write_count;
-    EXPECT_LE(byte_count / seconds, TrafficCollector::max_written_bytes_per_second);
+    EXPECT_LE(byte_count / seconds, TrafficCollector::base_written_bytes_per_second);
     EXPECT_EQ(get_totals(tunnel_count).inbound_packets(), pass_count * packet_count);
   }
 }

@@ -3,9 +3,12 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "control_plane/scheduler/traffic_collector.h"
 #include "control_plane/scheduler/traffic_copies.h"
 #include "control_plane/store/testing/test_controller.h"
+#include "control_plane/store/traffic_records.h"
 #include "control_plane/store/usage_log.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/common/testing/stepped_event_loop.h"
@@ -49,13 +52,7 @@ class TrafficReporterTest : public testing::Test {
           .base.context.transport.set_message_handler(
               std::bind_front(&TrafficReporterTest::handle_message, this, index));
     }
-    for (const TunnelIndex index : tunnel_indexes) {
-      proto::TunnelRecord tunnel;
-      tunnel.set_index(index);
-      tunnel.set_uid(index);
-      tunnel.set_name(fmt::format("office-{}", index));
-      put_record(get_state().tunnels, index, tunnel);
-    }
+    for (const TunnelIndex index : tunnel_indexes) put_tunnel(index);
     start_scheduler(0);
     load_timer_.start_periodic(500ms, [this] { send_loads(); });
   }
@@ -77,7 +74,14 @@ class TrafficReporterTest : public testing::Test {
     return node;
   }
 
-  // This is all that an outage of the store means to the nodes.
+  // Returns the indexes of further tunnels. They are in one chunk.
+  std::vector<TunnelIndex> add_tunnels(TunnelIndex count) {
+    std::vector<TunnelIndex> indexes(count);
+    std::iota(indexes.begin(), indexes.end(), 2 * traffic_chunk_size);
+    for (const TunnelIndex index : indexes) put_tunnel(index);
+    return indexes;
+  }
+
   void stop_scheduler() {
     for (Controller& controller : controllers_) {
       controller.collector.reset();
@@ -152,6 +156,14 @@ class TrafficReporterTest : public testing::Test {
     Transaction transaction;
     table.add_put(transaction, key, record);
     store_.apply_transaction({.writes = std::move(transaction.writes)});
+  }
+
+  void put_tunnel(TunnelIndex index) {
+    proto::TunnelRecord tunnel;
+    tunnel.set_index(index);
+    tunnel.set_uid(index);
+    tunnel.set_name(fmt::format("office-{}", index));
+    put_record(get_state().tunnels, index, tunnel);
   }
 
   void handle_message(std::size_t controller_index, const Member& sender,
@@ -245,6 +257,34 @@ TEST_F(TrafficReporterTest, UsageIsWholeIfANodeAndControllersDieDuringAnOutage) 
 
   EXPECT_THAT(get_hourly_counts(), ElementsAre(Pair(0, 540 + 600), Pair(1, 720), Pair(2, 120)));
   for (const Controller& controller : controllers_) EXPECT_EQ(controller.copies->count_bytes(), 0);
+}
+
+TEST_F(TrafficReporterTest, UsageIsWholeSoonAfterAnOutageThatTheSchedulerOutlasted) {
+  constexpr std::uint64_t round_count = 100;
+  const std::vector<TunnelIndex> indexes = add_tunnels(1000);
+  Node& node = add_node();
+  controllers_[0].base.store.set_call_policy(
+      [] { return MemoryStoreClient::CallBehavior{.is_request_lost = true, .timeout = 2s}; });
+  TrafficBatch batch;
+  for (const TunnelIndex index : indexes)
+    batch.increments.push_back({index, index, {.packets = 1, .bytes = 100}});
+  std::size_t max_byte_count = 0;
+
+  for (std::uint64_t round = 0; round < round_count; ++round) {
+    node.reporter->add_batch(batch);
+    loop_.run_for(3s);
+    max_byte_count = std::max(max_byte_count, controllers_[1].copies->count_bytes());
+  }
+  node.reporter.reset();
+  start_scheduler(1);
+  // The copies are offered and read after TrafficCollector::offer_timeout.
+  loop_.run_for(22s);
+
+  // One round is 16 KB. Three precede the timeout, and a merge follows every eighth.
+  EXPECT_LT(max_byte_count, 14 * 16'000);
+  for (const TunnelIndex index : indexes)
+    ASSERT_EQ(get_traffic_totals(get_state(), index, index).inbound_packets(), round_count)
+        << index;
 }
 
 TEST_F(TrafficReporterTest, SchedulerReadsTheLatestCopy) {

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "proto/transfer.pb.h"
+#include "shared/common/packed_prefixes.h"
 #include "shared/common/prefix_list.h"
 #include "shared/common/proto_conversion.h"
 
@@ -23,9 +24,14 @@ HostedTunnelSettings make_settings(const proto::TunnelSpec& spec, const SharedRo
           .allows_transit = spec.network().allows_transit(),
           .has_inside_addresses = !spec.inside_addresses().empty(),
           .has_selectors = !spec.network().selectors().empty(),
+          .has_bgp = spec.has_bgp(),
+          .service_address = spec.network().service_address().empty()
+                                 ? std::nullopt
+                                 : std::optional(to_ip_address(spec.network().service_address())),
           .routes = TenantRoutes(spec.network(), routes),
           .selectors = read_outermost_prefixes(spec.network().selectors()),
           .tunnel_prefixes = read_outermost_prefixes(spec.tunnel_prefixes()),
+          .address_pools = read_outermost_prefixes(spec.address_pools()),
           .revision = spec.revision(),
           .has_route_priority = spec.has_route_priority(),
           .dpd_delay_seconds = spec.dpd_delay_seconds(),
@@ -136,6 +142,11 @@ void TunnelTable::apply_sa_set(HostedTunnel& tunnel, const proto::SaSet& sa_set)
     if (!sa->is_registered()) continue;
     tenures.record_deletion(sa->get_origin().serial_number, ledger_);
     schedule_deletion({tenures.get_id(), sa->get_id()});
+  }
+  tunnel.bgp_responder.set_position(sa_set.bgp_position());
+  tunnel.learned_prefixes.clear();
+  for (const IpPrefix& prefix : unpack_prefixes(sa_set.learned_prefixes())) {
+    tunnel.learned_prefixes.insert_prefix(prefix, {});
   }
   tunnel.keepalive.separate_ike_peer = to_endpoint(sa_set.separate_ike_peer());
   tunnel.keepalive.is_ike_on_nat_t_port = sa_set.is_ike_on_nat_t_port();

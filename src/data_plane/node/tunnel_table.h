@@ -36,6 +36,10 @@ class TunnelTable {
       return cached_sas_[index];
     return cache_sa(index);
   }
+  // Starts loading what find_cached_sa() reads.
+  void prefetch_cached_sa(TunnelIndex index) const {
+    if (index < cached_sas_.size()) __builtin_prefetch(&cached_sas_[index]);
+  }
   [[nodiscard]] std::uint32_t get_frontend_version() const { return frontends_.get_version(); }
   // Starts loading what find_tunnel() reads.
   void prefetch_lookup(TunnelIndex index) const { prefetch_table_entry(lookup_table_, index); }

@@ -55,19 +55,21 @@ void Worker::handle_directive(const proto::NodeDirective& directive, TimePoint c
 
 void Worker::handle_link_datagrams(std::span<const ReceivedDatagram> datagrams,
                                    TimePoint current_time) {
-  for (const ReceivedDatagram& datagram : datagrams) __builtin_prefetch(datagram.payload.data());
   while (!datagrams.empty()) {
-    const bool is_steered = has_steered_header(datagrams.front().payload);
-    const auto end = std::ranges::find(
-        datagrams, !is_steered,
-        [](const ReceivedDatagram& datagram) { return has_steered_header(datagram.payload); });
-    const std::span run(datagrams.begin(), end);
-    if (is_steered) {
-      process_packets(steered_input_.read_datagrams(run), run, current_time);
-    } else {
-      handle_segments(run, current_time);
+    const std::span remaining = datagrams;
+    if (has_steered_header(datagrams.front().payload)) {
+      const std::span packets = steered_input_.read_datagrams(datagrams);
+      process_packets(packets, remaining.first(remaining.size() - datagrams.size()), current_time);
+      continue;
     }
-    datagrams = datagrams.subspan(run.size());
+    for (const ReceivedDatagram& datagram :
+         datagrams.first(std::min<std::size_t>(datagrams.size(), 32))) {
+      __builtin_prefetch(datagram.payload.data());
+    }
+    const auto end =
+        std::ranges::find_if(datagrams, has_steered_header, &ReceivedDatagram::payload);
+    datagrams = {end, remaining.end()};
+    handle_segments({remaining.begin(), end}, current_time);
   }
 }
 

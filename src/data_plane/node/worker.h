@@ -58,6 +58,9 @@ class Worker {
   void handle_record_request(const proto::RecordRequest& request) {
     reporter_.report_record(request);
   }
+  void send_host_packet(const proto::HostPacket& packet, TimePoint current_time) {
+    packets_.send_host_packet(packet, current_time);
+  }
   void handle_shares(const proto::WorkerShares& shares, TimePoint current_time) {
     tunnels_.get_tenants().set_shares(shares, current_time);
   }
@@ -81,6 +84,7 @@ class Worker {
   [[nodiscard]] StatusBatch take_statuses() { return reporter_.take_statuses(); }
   [[nodiscard]] std::vector<ReceivedPoll> take_polls() { return std::exchange(polls_, {}); }
   [[nodiscard]] std::optional<proto::WorkerLoad> take_load() { return load_meter_.take_load(); }
+  [[nodiscard]] auto take_host_packets() { return packets_.take_host_packets(); }
   [[nodiscard]] auto take_demand() { return demand_meter_.take_demand(); }
   [[nodiscard]] TrafficBatch take_traffic() { return tunnels_.take_traffic(); }
   [[nodiscard]] TrafficBatch take_all_traffic() { return tunnels_.take_all_traffic(); }

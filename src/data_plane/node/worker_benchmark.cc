@@ -1,18 +1,18 @@
 // The time per packet of one worker and its three witnesses, without system calls. The packets are
 // made in advance, and there are too many of them to stay in a core's cache.
 #include <benchmark/benchmark.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 
 #include <random>
 
+#include "data_plane/node/memory_queue.h"
+#include "data_plane/node/synthetic_buffer_pool.h"
 #include "data_plane/node/synthetic_frontend.h"
 #include "data_plane/node/worker.h"
 #include "data_plane/packet_io/cpu_throttle.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/common/testing/seeded_random.h"
 #include "shared/ledger/witness_host.h"
-#include "shared/packet/copy_bytes.h"
 
 namespace ipsecgw {
 namespace {
@@ -25,28 +25,6 @@ constexpr Endpoint frontend_endpoint{.port = 1000};
 
 // How packets reach the worker. `buffers` is the direct path with DPDK's layout and ownership.
 enum class Input : std::uint8_t { relay, ring, buffers };
-
-// Keeps what is sent, in contiguous memory as a receive ring does.
-class MemoryQueue final : public DatagramOutput {
- public:
-  void send_batch(std::span<const OutgoingDatagram> batch) override {
-    for (const OutgoingDatagram& datagram : batch) {
-      const MutableByteSpan payload = payloads_.append_packet(datagram.get_size());
-      copy_bytes(datagram.header, payload);
-      copy_bytes(datagram.payload, payload.subspan(datagram.header.size()));
-      datagrams.push_back({frontend_endpoint, datagram.destination, payload});
-    }
-  }
-  void clear_datagrams() {
-    datagrams.clear();
-    payloads_.clear_packets();
-  }
-
-  std::vector<ReceivedDatagram> datagrams;
-
- private:
-  PacketBuffer<> payloads_;
-};
 
 class DiscardingOutput final : public DatagramOutput, public EdgeOutput, public FramePort {
  public:
@@ -73,38 +51,6 @@ class DiscardingOutput final : public DatagramOutput, public EdgeOutput, public 
  private:
   std::uint32_t packet_id_ = 0;
   PacketBuffer<> payloads_;
-};
-
-// Buffers with the size and headroom of DPDK's, in huge pages.
-class BufferPool {
- public:
-  // Moves the payloads to the buffers, whose earlier content is lost.
-  void lend_buffers(std::span<ReceivedDatagram> datagrams) {
-    if (handles_.empty()) {
-      handles_.resize(datagrams.size());
-      const std::size_t size = datagrams.size() * buffer_size;
-      memory_ = std::make_unique_for_overwrite<HugePage[]>(size / sizeof(HugePage) + 1);
-      madvise(memory_.get(), size, MADV_HUGEPAGE);
-    }
-    auto* buffer = reinterpret_cast<std::uint8_t*>(memory_.get());
-    for (std::size_t index = 0; index < datagrams.size(); ++index, buffer += buffer_size) {
-      ReceivedDatagram& datagram = datagrams[index];
-      const MutableByteSpan payload(buffer + payload_offset, datagram.payload.size());
-      copy_bytes(std::exchange(datagram.payload, payload), payload);
-      handles_.at(index) = reinterpret_cast<FrameBuffer*>(buffer);
-      datagram.buffer_handle = &handles_[index];
-    }
-  }
-
- private:
-  struct alignas(2 << 20) HugePage {
-    std::array<std::uint8_t, 2 << 20> bytes;
-  };
-  static constexpr std::size_t buffer_size = 2368;
-  static constexpr std::size_t payload_offset = 256 + min_frame_headroom_size;
-
-  std::unique_ptr<HugePage[]> memory_;
-  std::vector<FrameBuffer*> handles_;
 };
 
 class WorkerBenchmark {
@@ -199,13 +145,13 @@ class WorkerBenchmark {
 
   benchmark::State& state_;
   bool lends_buffers_;
-  BufferPool pool_;
+  SyntheticBufferPool pool_;
   SeededRandom random_{1};
   TimePoint time_{1h};
   WorkerCounters counters_;
-  MemoryQueue input_;
-  MemoryQueue updates_;
-  MemoryQueue acknowledgements_;
+  MemoryQueue input_{frontend_endpoint};
+  MemoryQueue updates_{frontend_endpoint};
+  MemoryQueue acknowledgements_{frontend_endpoint};
   DiscardingOutput output_;
   SyntheticFrontend frontend_;
   std::deque<WitnessHost> witnesses_;

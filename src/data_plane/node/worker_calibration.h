@@ -7,8 +7,9 @@
 
 namespace ipsecgw {
 
-// Measures a worker's cost for every ESP cipher on the calling thread, through sockets on address,
-// which is local. cpu_share is the share of a core that the worker will have.
+// Measures a worker's cost for every ESP cipher on the calling thread, with the transports of
+// data_path. Its sockets are on address, which is local. cpu_share is the share of a core that the
+// worker will have.
 //
 // The cost includes the work of the worker's three witnesses, because on average a node does as
 // much for the three owners that it witnesses.

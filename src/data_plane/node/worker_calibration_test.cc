@@ -11,7 +11,7 @@ namespace {
 
 using WorkerCalibrationTest = testing::TestWithParam<DataPath>;
 INSTANTIATE_TEST_SUITE_P(, WorkerCalibrationTest,
-                         testing::Values(DataPath::relay, DataPath::direct));
+                         testing::Values(DataPath::relay, DataPath::direct, DataPath::dpdk));
 
 TEST_P(WorkerCalibrationTest, MeasuresEveryCipherWithinCpuShare) {
   const PrivateNetwork network;

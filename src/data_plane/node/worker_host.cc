@@ -6,6 +6,7 @@ namespace ipsecgw {
 
 void WorkerHost::stop_owner() {
   command_batches_.clear();
+  host_packets_.clear();
   directive_.reset();
   worker_.reset();
   reported_health_ = {};
@@ -24,6 +25,10 @@ void WorkerHost::send_failure_report(std::optional<LinkMemberId> frontend,
 
 void WorkerHost::queue_commands(std::shared_ptr<WorkerCommands> commands) {
   command_batches_.push_back(std::move(commands));
+}
+
+void WorkerHost::queue_host_packets(std::vector<proto::HostPacket> packets) {
+  if (worker_) std::ranges::move(packets, std::back_inserter(host_packets_));
 }
 
 void WorkerHost::handle_link_datagrams(std::span<const ReceivedDatagram> datagrams,
@@ -54,6 +59,9 @@ TimePoint WorkerHost::run_iteration(TimePoint current_time) {
 
   for (int count = 0; count < max_commands_per_iteration && !command_batches_.empty();) {
     count += run_next_command(current_time);
+  }
+  for (const proto::HostPacket& packet : std::exchange(host_packets_, {})) {
+    worker_->send_host_packet(packet, current_time);
   }
   const TimePoint deadline = worker_->run_iteration(current_time);
   send_report();
@@ -88,8 +96,9 @@ void WorkerHost::send_report() {
   WorkerReport report{worker_->get_id(), worker_->get_ledger_health(), worker_->take_statuses(),
                       worker_->take_load(), worker_->take_demand()};
   report.polls = worker_->take_polls();
-  if (report.statuses.is_empty() && report.polls.empty() && !report.load && !report.demand &&
-      report.ledger_health == reported_health_) {
+  report.host_packets = worker_->take_host_packets();
+  if (report.statuses.is_empty() && report.polls.empty() && report.host_packets.empty() &&
+      !report.load && !report.demand && report.ledger_health == reported_health_) {
     return;
   }
   reported_health_ = report.ledger_health;

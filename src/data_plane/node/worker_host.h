@@ -19,6 +19,7 @@ struct WorkerReport {
   TrafficBatch traffic;
   WorkerTotals totals;
   std::vector<ReceivedPoll> polls;
+  std::vector<proto::HostPacket> host_packets;
 };
 
 struct WorkerCommands {
@@ -71,6 +72,8 @@ class WorkerHost {
                            const proto::FailureReport& report);
   // commands is not empty.
   void queue_commands(std::shared_ptr<WorkerCommands> commands);
+  // Sends packets at the next iteration.
+  void queue_host_packets(std::vector<proto::HostPacket> packets);
 
   void handle_link_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
   void handle_ledger_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
@@ -86,6 +89,7 @@ class WorkerHost {
   std::shared_ptr<const proto::NodeDirective> directive_;
   std::optional<proto::WorkerShares> shares_;
   std::vector<proto::FrontendRecord> new_frontends_;
+  std::vector<proto::HostPacket> host_packets_;
   std::deque<std::shared_ptr<WorkerCommands>> command_batches_;  // None is empty.
   std::unique_ptr<Worker> worker_;
   LedgerHealth reported_health_;

@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <pthread.h>
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 
@@ -11,6 +12,7 @@
 
 #include "data_plane/packet_io/cpu_throttle.h"
 #include "data_plane/packet_io/direct/aggregate.h"
+#include "data_plane/packet_io/poll_schedule.h"
 #include "shared/common/file_descriptor.h"
 #include "shared/common/text.h"
 #include "shared/common/units.h"
@@ -46,6 +48,7 @@ class PollingThread final : public PacketThread {
   void add_input(DatagramInput& input, BatchHandler handler) override {
     inputs_.push_back({&input, std::move(handler)});
     descriptors_.push_back({.fd = input.get_descriptor(), .events = POLLIN});
+    summary_.reset();
   }
 
   void remove_inputs_after(const DatagramInput& input) override {
@@ -53,6 +56,7 @@ class PollingThread final : public PacketThread {
       inputs_.pop_back();
       descriptors_.pop_back();
     }
+    summary_.reset();
   }
 
   void set_poller(Poller poller) override { poller_ = std::move(poller); }
@@ -111,10 +115,8 @@ class PollingThread final : public PacketThread {
     std::int64_t empty_iteration_count = 0;
     while (!is_stopping_) {
       // No descriptor is watched during this sleep, so senders do not pay for a wake-up either.
-      if (input_state != InputState::backlogged) {
-        std::this_thread::sleep_until(
-            std::max(wake_up_limiter_.get_available_time(), deferred_wake_up_time_));
-      }
+      if (input_state != InputState::backlogged)
+        std::this_thread::sleep_until(plan_sleep(deadline));
       wait_for_events(deadline);
       const TimePoint start_time = Clock::now();
       wake_up_limiter_.take_tokens(start_time);
@@ -125,7 +127,8 @@ class PollingThread final : public PacketThread {
       deadline = handler(Clock::now());
       empty_iteration_count = input_state == InputState::empty ? empty_iteration_count + 1 : 0;
       if (poller_) {
-        deadline = std::min(deadline, start_time + advance_poll_interval(input_state));
+        deadline = std::min(deadline,
+                            start_time + poll_schedule_.advance_schedule(input_state, start_time));
       } else if (empty_iteration_count < max_empty_iteration_count &&
                  wake_up_limiter_.get_available_time() > start_time) {
         deadline = start_time;
@@ -137,19 +140,22 @@ class PollingThread final : public PacketThread {
     }
   }
 
+  // Returns the end of the sleep in which no descriptor is watched. A poller's deadline follows it
+  // closely, and is not worth a second sleep.
+  [[nodiscard]] TimePoint plan_sleep(TimePoint deadline) const {
+    const TimePoint end_time =
+        std::max(wake_up_limiter_.get_available_time(), deferred_wake_up_time_);
+    const bool is_deadline_near =
+        poller_ && deadline < end_time + batch_interval_ && end_time > Clock::now();
+    return is_deadline_near ? std::max(end_time, deadline) : end_time;
+  }
+
   InputState call_poller() {
     const TimePoint current_time = Clock::now();
     detect_stall(current_time);
     const InputState state = poller_(current_time, current_time < poller_discard_deadline_);
     if (state != InputState::backlogged) poller_discard_deadline_ = {};
     return state;
-  }
-
-  // Returns the time from the start of this iteration to the next poll.
-  Duration advance_poll_interval(InputState state) {
-    poll_interval_ = state == InputState::empty ? std::min(2 * poll_interval_, max_poll_interval)
-                                                : batch_interval_;
-    return state == InputState::backlogged ? 0s : poll_interval_;
   }
 
   void wait_for_events(TimePoint deadline) {
@@ -160,8 +166,33 @@ class PollingThread final : public PacketThread {
     for (const Input& input : inputs_) input.source->release_batch();
     if (timeout > 0s) set_waiting(true);
     // An interruption by a signal only causes an early iteration.
-    ppoll(descriptors_.data(), descriptors_.size(), &kernel_timeout, nullptr);
+    poll_descriptors(kernel_timeout);
     if (timeout > 0s) set_waiting(false);
+  }
+
+  // Beside a poller, the inputs are nearly always empty, and one epoll descriptor shows that for
+  // all. Other threads have none, because each sender would pay for its callback.
+  void poll_descriptors(timespec timeout) {
+    if (poller_ && !summary_) open_summary();
+    if (summary_) {
+      pollfd summary{.fd = summary_->get_value(), .events = POLLIN};
+      if (ppoll(&summary, 1, &timeout, nullptr) <= 0) {
+        for (pollfd& descriptor : descriptors_) descriptor.revents = 0;
+        return;
+      }
+      timeout = {};
+    }
+    ppoll(descriptors_.data(), descriptors_.size(), &timeout, nullptr);
+  }
+
+  // summary_ stays empty if the kernel refuses it.
+  void open_summary() {
+    FileDescriptor summary(epoll_create1(EPOLL_CLOEXEC));
+    for (const pollfd& descriptor : descriptors_) {
+      epoll_event event{.events = EPOLLIN};
+      if (epoll_ctl(summary.get_value(), EPOLL_CTL_ADD, descriptor.fd, &event) != 0) return;
+    }
+    summary_.emplace(std::move(summary));
   }
 
   void set_waiting(bool is_waiting) {
@@ -219,7 +250,7 @@ class PollingThread final : public PacketThread {
   const Duration batch_interval_;
   RateLimiter wake_up_limiter_;
   Poller poller_;
-  Duration poll_interval_ = max_poll_interval;
+  PollSchedule poll_schedule_{batch_interval_};
   TimePoint poller_discard_deadline_;
   TimePoint iteration_start_time_;
   TimePoint deferred_wake_up_time_;
@@ -228,7 +259,8 @@ class PollingThread final : public PacketThread {
   TimePoint progress_time_;
   std::optional<CpuThrottle> throttle_;
   std::vector<Input> inputs_;
-  std::vector<pollfd> descriptors_;  // task_event_, then one per element of inputs_.
+  std::vector<pollfd> descriptors_;        // task_event_, then one per element of inputs_.
+  std::optional<FileDescriptor> summary_;  // Readable while any of descriptors_ is.
   bool is_stopping_ = false;
 };
 

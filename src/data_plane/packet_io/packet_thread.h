@@ -33,7 +33,8 @@ class PacketThread {
   // Runs timers and flushes output. Returns the next deadline, or TimePoint::max() for none.
   using IterationHandler = std::function<TimePoint(TimePoint current_time)>;
 
-  enum class InputState : std::uint8_t { empty, drained, backlogged };
+  // Periodic input, such as the ledger rounds for a witness, needs one poll in each period.
+  enum class InputState : std::uint8_t { empty, periodic, drained, backlogged };
   // Reads and handles one batch from devices that cannot wake the thread. With is_stale, it
   // discards the batch.
   using Poller = std::function<InputState(TimePoint current_time, bool is_stale)>;

@@ -38,6 +38,12 @@ std::pair<TimePoint, WallTime> read_both_clocks() {
   }
 }
 
+MemoryMapping map_buffers(std::size_t buffer_count) {
+  Expected<MemoryMapping> mapping = MemoryMapping::create_anonymous(buffer_count * buffer_size);
+  IPSECGW_CHECK(mapping.has_value(), "{}", mapping.error().to_string());
+  return std::move(*mapping);
+}
+
 }  // namespace
 
 UdpReceiver::UdpReceiver(int descriptor, const Endpoint& local_endpoint,
@@ -46,12 +52,12 @@ UdpReceiver::UdpReceiver(int descriptor, const Endpoint& local_endpoint,
       local_endpoint_(local_endpoint),
       accepts_steered_datagrams_(options.accepts_steered_datagrams),
       drops_(drops),
-      buffers_(std::make_unique_for_overwrite<std::uint8_t[]>(options.receive_message_count *
-                                                              buffer_size)),
+      buffers_(map_buffers(options.receive_message_count)),
       headers_(options.receive_message_count),
       messages_(options.receive_message_count) {
   for (std::size_t index = 0; index < messages_.size(); ++index) {
-    messages_[index].io_vector = {&buffers_[index * buffer_size], buffer_size};
+    messages_[index].io_vector = {&buffers_.get_values<std::uint8_t>()[index * buffer_size],
+                                  buffer_size};
     reset_header(index);
   }
 }

@@ -2,9 +2,9 @@
 
 #include <sys/socket.h>
 
-#include <memory>
 #include <vector>
 
+#include "data_plane/packet_io/direct/memory_mapping.h"
 #include "data_plane/packet_io/socket_address.h"
 #include "data_plane/packet_io/udp_socket.h"
 
@@ -42,7 +42,9 @@ class UdpReceiver {
   double queue_occupancy_ = 0;
   std::uint32_t kernel_drop_count_ = 0;
   std::size_t fitting_count_ = SIZE_MAX;  // How many messages of the latest mean size fill a batch.
-  std::unique_ptr<std::uint8_t[]> buffers_;  // Uninitialized, so only used pages are resident.
+  // Not on the heap, whose allocator overwrites each freed block. That would fault in every unused
+  // page, and block a packet thread for about 15 ms for each socket that it closes.
+  MemoryMapping buffers_;
   std::vector<mmsghdr> headers_;
   std::vector<Message> messages_;
   std::vector<ReceivedDatagram> datagrams_;

@@ -1,6 +1,7 @@
 #include "data_plane/packet_io/udp_socket.h"
 
 #include <gmock/gmock.h>
+#include <malloc.h>
 #include <netinet/ip.h>
 #include <netinet/udp.h>
 #include <poll.h>
@@ -137,6 +138,19 @@ TEST_F(UdpSocketTest, ReadsManySmallMessagesInOneBatch) {
   const Reception reception = receive_until(*receiver_, payloads.back());
   EXPECT_EQ(reception.payloads, payloads);
   EXPECT_EQ(reception.batch_count, 1U);
+}
+
+// The executable's allocator overwrites each freed block, so closing a socket would touch 8 MiB.
+TEST_F(UdpSocketTest, KeepsItsReceiveBuffersOffTheHeap) {
+  const auto get_heap_size = [] {
+    const auto statistics = mallinfo2();
+    return statistics.uordblks + statistics.hblkhd;
+  };
+  const std::size_t initial_size = get_heap_size();
+
+  const auto socket = open_socket({.local_endpoint = loopback_});
+
+  EXPECT_LT(get_heap_size(), initial_size + (std::size_t{1} << 20U));
 }
 
 TEST_F(UdpSocketTest, PrependsTheHeaderOfEachDatagram) {

@@ -1,5 +1,6 @@
 #include "data_plane/rate_control/calibration.h"
 
+#include <emmintrin.h>
 #include <poll.h>
 
 #include <algorithm>
@@ -50,7 +51,7 @@ proto::CipherCost fit_cost(const CostSamples& samples, const CalibrationPlan& pl
   const double cost_per_packet =
       std::max(small_cost - cost_per_byte * small_packet_size, small_cost / 2);
   proto::CipherCost cost;
-  cost.set_nanoseconds_per_byte(static_cast<float>(plan.load_factor * cost_per_byte));
+  cost.set_nanoseconds_per_byte(static_cast<float>(plan.byte_load_factor * cost_per_byte));
   cost.set_nanoseconds_per_packet(static_cast<float>(plan.load_factor * cost_per_packet));
   return cost;
 }
@@ -85,6 +86,15 @@ Expected<std::unique_ptr<UdpSocket>> open_calibration_socket(const IpAddress& ad
                            .uses_gso = uses_gso};
   options.accepts_zero_checksum = true;
   return UdpSocket::open(options, drops);
+}
+
+void evict_payloads(std::span<const ReceivedDatagram> datagrams) {
+  constexpr std::size_t cache_line_size = 64;
+  for (const ReceivedDatagram& datagram : datagrams) {
+    for (std::size_t offset = 0; offset < datagram.payload.size(); offset += cache_line_size)
+      _mm_clflush(&datagram.payload[offset]);
+  }
+  _mm_mfence();
 }
 
 void drain_input(DatagramInput& input,

@@ -1,5 +1,5 @@
 // What the calibrations of nodes and front ends share. They run the production packet path on local
-// sockets and read the thread's CPU time. See journal/capacity-calibration.md.
+// sockets or in memory, and read the thread's CPU time. See journal/capacity-calibration.md.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -26,6 +26,7 @@ struct CalibrationPlan {
   double quantile = 0;  // Selects the batch that counts. Zero is the fastest.
   // The cost under real traffic on a busy machine, divided by the cost in that batch.
   double load_factor = 1;
+  double byte_load_factor = load_factor;  // The same for the cost per byte.
 };
 
 // Returns a cost per packet and per byte for each workload. Fails if a batch forwards nothing.
@@ -39,6 +40,9 @@ struct CalibrationPlan {
 [[nodiscard]] Expected<std::unique_ptr<UdpSocket>> open_calibration_socket(const IpAddress& address,
                                                                            DropCounters& drops,
                                                                            bool uses_gso = true);
+
+// Removes the payloads from every cache, since another core or a card has written real ones.
+void evict_payloads(std::span<const ReceivedDatagram> datagrams);
 
 // Waits briefly for a first datagram, and passes all that are queued to handle_batch.
 void drain_input(DatagramInput& input,

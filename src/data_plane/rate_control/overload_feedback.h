@@ -1,5 +1,4 @@
-// Carries OverloadFeedback on a link, as the payload of a probe request. A recipient that predates
-// the message answers the probe and ignores the payload.
+// Carries OverloadFeedback on a link, as the payload of a probe request.
 #pragma once
 
 #include "data_plane/packet_io/link/link_port.h"
@@ -11,14 +10,6 @@ namespace ipsecgw {
 inline constexpr Duration rate_limit_lifetime = 250ms;
 // That many fit into one record.
 inline constexpr int max_rate_limit_count = 256;
-
-// record is an ESP or tenant packet.
-[[nodiscard]] inline proto::TrafficClass get_traffic_class(const LinkRecord& record,
-                                                           const IpAddress& peer_address) {
-  if (record.type == LinkRecordType::tenant_packet) return proto::TRAFFIC_CLASS_OUTBOUND;
-  return record.endpoint.address == peer_address ? proto::TRAFFIC_CLASS_FROM_PEER
-                                                 : proto::TRAFFIC_CLASS_FROM_OTHER_ADDRESS;
-}
 
 inline void write_feedback(LinkPort& link, LinkMemberId recipient,
                            const proto::OverloadFeedback& feedback) {

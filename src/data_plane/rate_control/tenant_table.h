@@ -8,6 +8,7 @@
 #include "data_plane/rate_control/fair_share.h"
 #include "data_plane/rate_control/rate_meter.h"
 #include "shared/capacity/two_way_rate.h"
+#include "shared/packet/rate_limiter.h"
 
 namespace ipsecgw {
 
@@ -21,7 +22,8 @@ struct ShareMeters {
   std::uint64_t forwarded_excess_byte_count = 0;
 };
 
-struct TenantMeters {
+// Every packet reads the members up to has_share, which are therefore in one cache line.
+struct alignas(64) TenantMeters {
   [[nodiscard]] ShareMeters& get_share(proto::TrafficClass traffic_class) {
     return traffic_class == proto::TRAFFIC_CLASS_OUTBOUND ? outbound : inbound;
   }
@@ -34,6 +36,7 @@ struct TenantMeters {
   ShareMeters inbound;
   ShareMeters outbound;
   std::string name;
+  RateLimiter host_packet_limiter{500us, /*burst_size=*/2048};  // For packets to controllers.
 };
 
 // An entry exists while a tunnel or a share refers to it.

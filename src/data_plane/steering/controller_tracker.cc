@@ -1,5 +1,10 @@
 #include "data_plane/steering/controller_tracker.h"
 
+#include <algorithm>
+
+#include "shared/rpc/controller_rank.h"
+#include "shared/rpc/transport.h"
+
 namespace ipsecgw {
 
 void ControllerTracker::advance_time(TimePoint current_time) {
@@ -26,17 +31,33 @@ void ControllerTracker::handle_heartbeat(const IncarnationId& controller, Revisi
   }
 }
 
-void ControllerTracker::set_status(const IncarnationId& controller, std::uint32_t rank,
-                                   bool has_old_configuration) {
+void ControllerTracker::set_status(const IncarnationId& controller,
+                                   const proto::SteeringUpdate& heartbeat) {
   Controller& state = controllers_.at(controller);
-  state.rank = rank;
-  state.has_old_configuration = has_old_configuration;
+  state.rank = heartbeat.controller_rank();
+  state.has_old_configuration = heartbeat.has_old_configuration();
+  state.is_dedicated_scheduler = heartbeat.is_dedicated_scheduler();
+}
+
+std::vector<IncarnationId> ControllerTracker::list_preferred_controllers() const {
+  const std::vector<IncarnationId> responsive = get_responsive_controllers();
+  std::vector<IncarnationId> others = responsive;
+  std::erase_if(others,
+                [this](const auto& id) { return controllers_.at(id).is_dedicated_scheduler; });
+  return std::ssize(others) >= min_ike_controller_count ? others : responsive;
 }
 
 bool ControllerTracker::has_table_source() const {
   return std::ranges::any_of(get_responsive_controllers(), [this](const IncarnationId& id) {
     return !controllers_.at(id).has_old_configuration;
   });
+}
+
+bool ControllerTracker::is_cut_off(const IncarnationId& controller) const {
+  const auto iterator = controllers_.find(controller);
+  if (iterator == controllers_.end()) return true;
+  const Controller& state = iterator->second;
+  return state.rank < (state.has_old_configuration ? store_rank : majority_rank);
 }
 
 std::pair<std::uint32_t, IncarnationId> ControllerTracker::get_highest_rank() const {

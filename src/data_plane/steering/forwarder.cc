@@ -23,6 +23,9 @@ void Forwarder::handle_message(const IncarnationId& controller, ForwarderMessage
     node_links_.introduce_frontend(body.sibling_message().request().frontend());
   }
   if (body.has_ike_datagram()) packet_router_.send_ike_datagram(body.ike_datagram());
+  for (const proto::HostPacket& packet : body.host_packets().packets()) {
+    packet_router_.send_service_packet(packet);
+  }
   if (body.has_path_check_request()) {
     if (auto response = packet_router_.check_path(body.path_check_request())) {
       events_.path_checks.emplace_back(controller, std::move(*response));
@@ -68,6 +71,7 @@ TimePoint Forwarder::finish_iteration(TimePoint current_time) {
 
 ForwarderEvents Forwarder::take_events() {
   if (!is_ike_relay_deferred_) events_.ike_datagrams = ike_queue_.take_datagrams();
+  events_.service_packets = packet_router_.take_service_packets();
   return std::exchange(events_, {});
 }
 

@@ -31,7 +31,8 @@ class Forwarder {
   [[nodiscard]] PacketRouter& get_packet_router() { return packet_router_; }
   [[nodiscard]] const SteeringTable& get_table() const { return table_; }
 
-  // Handles what FrontendControl passes on: SteeringUpdate, SteerCommand and IkeDatagram.
+  // Handles what FrontendControl passes on: SteeringUpdate, SteerCommand, IkeDatagram and
+  // HostPackets.
   void handle_message(const IncarnationId& controller, ForwarderMessage message,
                       TimePoint current_time);
 

@@ -1,10 +1,12 @@
 // The front end's cost in user space, without sockets. The argument is the number of tunnels.
 #include <benchmark/benchmark.h>
+#include <malloc.h>
 
 #include <random>
 
 #include "data_plane/steering/forwarder.h"
 #include "data_plane/steering/testing/steering_messages.h"
+#include "shared/common/packed_prefixes.h"
 #include "shared/packet/testing/recording_output.h"
 
 namespace ipsecgw {
@@ -111,6 +113,57 @@ void replace_table(benchmark::State& state) {
   while (state.KeepRunning()) forwarder.handle_message({}, table, {});
 }
 BENCHMARK(replace_table)->Arg(60'000)->Arg(600'000)->Unit(benchmark::kMillisecond);
+
+// Both tunnels of each network learn 20 scattered prefixes. In each version, one is another.
+proto::ControlMessage make_bgp_table(TunnelIndex tunnel_count, std::uint8_t version) {
+  constexpr std::uint8_t prefix_count = 20;
+  proto::ControlMessage table = make_table(tunnel_count);
+  for (proto::SteeringTunnel& tunnel : *table.mutable_steering_update()->mutable_tunnels()) {
+    tunnel.clear_remote_prefixes();
+    tunnel.set_learned_routes_digest(1U + version);
+    proto::BgpRouteGroup& group = *tunnel.add_learned_routes();
+    group.add_as_path(65'010);
+    for (std::uint8_t index = 0; index < prefix_count; ++index) {
+      const std::array<std::uint8_t, 4> address{10, index, index == 0 ? version : index, 0};
+      append_packed_prefix(group, {IpAddress::read_ipv4(address.data()), 24});
+    }
+  }
+  return table;
+}
+
+enum class RouteChange : std::uint8_t { all, one, none };
+
+// Applies an update that names each tunnel, as after a failover if no route changes.
+void apply_learned_routes(benchmark::State& state, RouteChange change) {
+  const auto tunnel_count = static_cast<TunnelIndex>(state.range(0));
+  const proto::ControlMessage table = make_bgp_table(tunnel_count, 0);
+  proto::SteeringUpdate update =
+      make_bgp_table(tunnel_count, change == RouteChange::one ? 1 : 0).steering_update();
+  update.set_sequence_number(2);
+  struct IgnoringListener final : SteeringTable::Listener {
+    void handle_node_added(const OwnerId& /*owner*/,
+                           std::span<const Endpoint> /*workers*/) override {}
+    void handle_node_removed(const OwnerId& /*owner*/) override {}
+    void handle_tunnel_switched(TunnelIndex /*index*/, Epoch /*epoch*/,
+                                LinkMemberId /*worker*/) override {}
+  } listener;
+  while (state.KeepRunningBatch(tunnel_count)) {
+    state.PauseTiming();
+    std::optional<SteeringTable> steering(std::in_place, listener, nullptr);
+    const auto& first = change == RouteChange::all ? make_table(tunnel_count) : table;
+    steering->apply_update(first.steering_update(), {});
+    const auto byte_count = static_cast<double>(mallinfo2().uordblks);
+    state.ResumeTiming();
+    steering->apply_update(update, {});
+    state.PauseTiming();
+    state.counters["added_bytes"] = static_cast<double>(mallinfo2().uordblks) - byte_count;
+    steering.reset();
+    state.ResumeTiming();
+  }
+}
+BENCHMARK_CAPTURE(apply_learned_routes, all_change, RouteChange::all)->Arg(20'000);
+BENCHMARK_CAPTURE(apply_learned_routes, one_changes, RouteChange::one)->Arg(20'000);
+BENCHMARK_CAPTURE(apply_learned_routes, none_changes, RouteChange::none)->Arg(20'000);
 
 }  // namespace
 }  // namespace ipsecgw

@@ -7,6 +7,7 @@
 
 #include "data_plane/edge_probes/probe_format.h"
 #include "proto/diagnosis.pb.h"
+#include "proto/host_packet.pb.h"
 #include "proto/session.pb.h"
 #include "proto/steering.pb.h"
 #include "shared/capacity/traffic_rate.h"
@@ -17,6 +18,7 @@ namespace ipsecgw {
 // What a front end's packet thread (Forwarder) reports to its control thread (FrontendControl).
 struct ForwarderEvents {
   std::vector<proto::IkeDatagram> ike_datagrams;  // Each payload has at least an IKE header.
+  std::vector<proto::HostPacket> service_packets;
   std::map<IncarnationId, proto::SteerAcknowledgement> acknowledgements;  // By controller.
   std::vector<std::pair<IncarnationId, proto::PathCheckResponse>> path_checks;
   // Set when a FrontendStatus is due. A front end whose packet thread hangs thus falls silent.
@@ -30,8 +32,8 @@ struct ForwarderEvents {
   std::size_t responsive_node_count = 0;
 
   [[nodiscard]] bool is_empty() const {
-    return ike_datagrams.empty() && acknowledgements.empty() && path_checks.empty() &&
-           !silent_owners;
+    return ike_datagrams.empty() && service_packets.empty() && acknowledgements.empty() &&
+           path_checks.empty() && !silent_owners;
   }
 };
 

@@ -98,6 +98,25 @@ TEST_F(ForwarderTest, AdoptsAnInactivePlacementOnlyWithoutALiveTarget) {
   EXPECT_EQ(counters_.drops.get_count(DropReason::no_worker), 1U);
 }
 
+// A controller on the smaller side of a partition chose worker 1, and the others chose worker 0.
+TEST_F(ForwarderTest, ActivePlacementReplacesAnotherWorkerOfItsEpoch) {
+  start_forwarding();
+  steer_tunnel(make_tunnel_target(3, 11, workers_[1].id));
+  proto::SteeringUpdate update = make_next_update();
+  proto::SteeringTunnel& tunnel =
+      add_tunnel(update, make_tunnel_target(3, 11, workers_[0].id), 200, "0.0.0.0/0");
+  tunnel.set_is_target_active(false);
+  apply_update(update);
+  EXPECT_TRUE(is_steered_to(3, 1));
+
+  tunnel.set_is_target_active(true);
+  apply_update(update);
+  EXPECT_TRUE(is_steered_to(3, 0));
+
+  steer_tunnel(make_tunnel_target(3, 11, workers_[1].id));
+  EXPECT_TRUE(is_steered_to(3, 0));
+}
+
 TEST_F(ForwarderTest, KeepsNothingOfTheTunnelThatHadAReusedIndex) {
   start_forwarding();
   steer_tunnel(make_tunnel_target(2, 21, workers_[0].id, /*uid=*/2));

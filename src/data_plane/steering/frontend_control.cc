@@ -52,7 +52,9 @@ void FrontendControl::handle_message(const Member& sender, const proto::ControlM
   } else if (message.has_sibling_message()) {
     if (!controllers_.has_table_source())
       siblings_.handle_message(sender, message.sibling_message());
-  } else if (message.has_ike_datagram() || message.has_path_check_request()) {
+  } else if (message.has_ike_datagram() || message.has_host_packets() ||
+             message.has_path_check_request()) {
+    ike_affinity_.record_sender(as_byte_span(message.ike_datagram().payload()), sender.incarnation);
     send_to_forwarder_(sender.incarnation, message);
   }
 }
@@ -61,6 +63,9 @@ void FrontendControl::handle_events(ForwarderEvents events) {
   if (events.silent_owners) {
     send_status(events);
     has_unresponsive_node_ = events.responsive_node_count < events.node_count;
+    if (has_unresponsive_node_ && 2 * events.responsive_node_count <= events.node_count) {
+      reconnection_deadline_ = loop_.get_time() + timings_.reconnection_timeout;
+    }
     subscription_.clear_failed_owners();
     for (const OwnerId& owner : events.failed_owners) {
       *subscription_.add_failed_owners() = to_proto(owner);
@@ -76,7 +81,21 @@ void FrontendControl::handle_events(ForwarderEvents events) {
     *message.mutable_path_check_response() = std::move(response);
     transport_.send_message(controller, std::move(message));
   }
+  if (!events.service_packets.empty()) {
+    proto::ControlMessage message;
+    for (proto::HostPacket& packet : events.service_packets) {
+      *message.mutable_host_packets()->add_packets() = std::move(packet);
+    }
+    transport_.send_to_controllers(message);
+  }
   relay_ike_datagrams(std::move(events.ike_datagrams));
+}
+
+bool FrontendControl::has_current_table() const {
+  const IncarnationId publisher = get_publisher();
+  return is_table_complete_ && publisher_revision_ >= required_revision_ &&
+         controllers_.get_lag(publisher) < timings_.control_timeout &&
+         (loop_.get_time() >= reconnection_deadline_ || !controllers_.is_cut_off(publisher));
 }
 
 // A sibling reads the answer to its probe within one interval, so the second status reports it.
@@ -104,7 +123,7 @@ void FrontendControl::handle_update(const IncarnationId& controller,
   }
   controllers_.handle_heartbeat(controller, update.revision());
   if (update.controller_rank() != 0) {
-    controllers_.set_status(controller, update.controller_rank(), update.has_old_configuration());
+    controllers_.set_status(controller, update);
   }
   if (update.history_mark().revision() > subscription_.history_mark().revision()) {
     *subscription_.mutable_history_mark() = update.history_mark();
@@ -160,7 +179,7 @@ void FrontendControl::select_publisher() {
   // A change can cost a whole table, and SteerCommands do not depend on the publisher.
   if (controllers_.get_lag(get_publisher()) < timings_.control_timeout) return;
 
-  const std::vector<IncarnationId> candidates = controllers_.get_responsive_controllers();
+  const std::vector<IncarnationId> candidates = controllers_.list_preferred_controllers();
   const auto selected = select_by_rendezvous_hash(frontend_.incarnation().low(), candidates);
   if (selected == candidates.end() || *selected == get_publisher()) return;
   log_info("following the steering updates of controller {}", selected->to_string());
@@ -206,20 +225,23 @@ void FrontendControl::send_status(const ForwarderEvents& events) {
 }
 
 void FrontendControl::relay_ike_datagrams(std::vector<proto::IkeDatagram> datagrams) {
-  const std::vector<IncarnationId> candidates = controllers_.get_responsive_controllers();
+  const std::vector<IncarnationId> candidates = controllers_.list_preferred_controllers();
   if (candidates.empty()) {
     drops_.count_drop(DropReason::no_controller, datagrams.size());
     return;
   }
   for (proto::IkeDatagram& datagram : datagrams) {
-    // Through any front end, IKE_AUTH then reaches the controller that answered IKE_SA_INIT.
-    const auto initiator_spi =
-        read_big_endian<std::uint64_t>(as_byte_span(datagram.payload()).data());
+    const ByteSpan payload = as_byte_span(datagram.payload());
+    auto controller = std::ranges::find(candidates, ike_affinity_.find_controller(payload));
+    if (controller == candidates.end()) {
+      // Through any front end, IKE_AUTH then reaches the controller that answered IKE_SA_INIT.
+      const auto initiator_spi = read_big_endian<std::uint64_t>(payload.data());
+      controller = select_by_rendezvous_hash(initiator_spi, candidates);
+    }
     *datagram.mutable_frontend() = frontend_.incarnation();
     proto::ControlMessage message;
     *message.mutable_ike_datagram() = std::move(datagram);
-    transport_.send_message(*select_by_rendezvous_hash(initiator_spi, candidates),
-                            std::move(message));
+    transport_.send_message(*controller, std::move(message));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "data_plane/steering/controller_tracker.h"
 #include "data_plane/steering/forwarder_events.h"
+#include "data_plane/steering/ike_affinity.h"
 #include "data_plane/steering/sibling_recovery.h"
 #include "data_plane/steering/vni_history.h"
 #include "shared/common/event_loop.h"
@@ -40,10 +41,9 @@ class FrontendControl final : private SiblingRecovery::Listener {
   // False while a controller that has just become reachable knows of changes that the publisher has
   // not sent, as after a partition that cut off both this front end and its publisher.
   // Also false from the publisher's silence until it has answered a later subscription.
-  [[nodiscard]] bool has_current_table() const {
-    return is_table_complete_ && publisher_revision_ >= required_revision_ &&
-           controllers_.get_lag(get_publisher()) < timings_.control_timeout;
-  }
+  // Also false while the publisher is cut off, until reconnection_timeout after most nodes have
+  // returned: their probes resume at once, but TCP connections only at their next retransmission.
+  [[nodiscard]] bool has_current_table() const;
 
  private:
   void handle_update(const IncarnationId& controller, const proto::ControlMessage& message);
@@ -65,6 +65,7 @@ class FrontendControl final : private SiblingRecovery::Listener {
   const ForwarderChannel send_to_forwarder_;
   DropCounters& drops_;
   ControllerTracker controllers_;
+  IkeAffinity ike_affinity_;
   VniHistory vni_history_;
   proto::SteeringSubscription subscription_;
   SiblingRecovery siblings_{loop_, transport_, frontend_, timings_, *this};
@@ -76,6 +77,8 @@ class FrontendControl final : private SiblingRecovery::Listener {
   std::uint64_t status_count_ = 0;
   TimePoint unready_end_time_ = TimePoint::min();
   TimePoint publisher_update_time_;
+  // reconnection_timeout after the latest status in which most nodes were unresponsive.
+  TimePoint reconnection_deadline_ = TimePoint::min();
   Timer heartbeat_timer_;
 };
 

@@ -7,8 +7,10 @@
 #include "control_plane/store/testing/test_controller.h"
 #include "data_plane/steering/forwarder.h"
 #include "data_plane/steering/testing/steering_messages.h"
+#include "shared/common/packed_prefixes.h"
 #include "shared/common/testing/virtual_event_loop.h"
 #include "shared/packet/testing/recording_output.h"
+#include "shared/rpc/controller_rank.h"
 
 namespace ipsecgw {
 namespace {
@@ -28,7 +30,8 @@ struct Controller : TestController {
         });
   }
 
-  SteeringPublisher publisher{context};
+  std::uint32_t rank = 1;
+  SteeringPublisher publisher{context, [this] { return rank; }};
   std::vector<std::string> ike_payloads;
   proto::FrontendStatus last_status;
 };
@@ -137,6 +140,41 @@ class FrontendControlTest : public testing::Test {
   std::map<TunnelIndex, WorkerIndex> expected_workers_;
 };
 
+TEST_F(FrontendControlTest, TunnelsWhoseRoutesChangeConstantlyStarveNoOther) {
+  constexpr TunnelIndex changing_count = 4;
+  std::uint64_t version = 0;
+  const auto put_routes = [&](TunnelIndex index, std::string_view prefix) {
+    proto::SessionRecord session;
+    session.set_sa_set_version(++version);
+    session.set_child_sa_count(1);
+    append_packed_prefix(*session.mutable_bgp()->add_learned(), make_prefix(prefix));
+    session.mutable_bgp()->set_routes_digest(version);
+    session.mutable_bgp()->set_learned_prefix_count(1000);  // Two such tunnels fill an update.
+    put_record(tables_.sessions, index, session);
+  };
+  for (TunnelIndex index = 1; index <= changing_count + 1; ++index) {
+    proto::TunnelRecord tunnel;
+    tunnel.set_name(fmt::format("tunnel-{}", index));
+    tunnel.set_index(index);
+    tunnel.set_vni(100);
+    tunnel.set_bgp_peer_as(65'010);
+    put_record(tables_.tunnels, index, tunnel);
+  }
+  loop_.run_for(1s);
+  set_message_delays({1ms});
+  Timer timer(loop_);
+  timer.start_periodic(500us, [&] {
+    for (TunnelIndex index = 1; index <= changing_count; ++index) put_routes(index, "10.1.0.0/24");
+  });
+  loop_.run_for(20ms);
+
+  put_routes(changing_count + 1, "10.3.0.0/24");
+  loop_.run_for(20ms);
+
+  EXPECT_EQ(forwarder_.get_table().find_network(100)->get_match_length(make_address("10.3.0.1")),
+            24);
+}
+
 TEST_F(FrontendControlTest, ExtraRateCountsUntilItEnds) {
   proto::TenantRecord tenant;
   tenant.set_name("acme");
@@ -189,6 +227,58 @@ TEST_F(FrontendControlTest, TableIsNotCurrentWhileANewlyReachableControllerIsAhe
   put_tunnel(1, 0);
   loop_.run_for(10ms);
   EXPECT_TRUE(control_.has_current_table());
+}
+
+// The front end shares a machine with its publisher, and a partition of that machine has just
+// ended. The nodes answer again, but no connection to another controller or to the store has
+// resumed yet.
+class HealedPartitionTest : public FrontendControlTest {
+ protected:
+  HealedPartitionTest() {
+    loop_.run_for(1s);
+    std::erase_if(controllers_, [this](const auto& entry) { return entry.first != publisher_; });
+    get_publisher().context.is_store_reachable = false;
+    loop_.run_for(3s);
+    report_responsive_nodes(2);
+    report_responsive_nodes(6);
+  }
+
+  Controller& get_publisher() { return *controllers_.begin()->second; }
+
+  void report_responsive_nodes(std::size_t responsive_node_count) {
+    ForwarderEvents events;
+    events.silent_owners.emplace();
+    events.node_count = 6;
+    events.responsive_node_count = responsive_node_count;
+    control_.handle_events(std::move(events));
+  }
+
+  // Returns whether the table is current after the publisher's heartbeats have reported rank.
+  bool is_current_at_rank(std::uint32_t rank) {
+    get_publisher().rank = rank;
+    loop_.run_for(200ms);
+    return control_.has_current_table();
+  }
+};
+
+TEST_F(HealedPartitionTest, TableIsCurrentOnceThePublisherReachesTheStore) {
+  EXPECT_FALSE(is_current_at_rank(1));
+  EXPECT_TRUE(is_current_at_rank(store_rank + 1));
+}
+
+TEST_F(HealedPartitionTest, MostControllersSufficeUnlessThePublisherLacksWrites) {
+  EXPECT_TRUE(is_current_at_rank(majority_rank + 2));
+
+  get_publisher().context.reported_revision = get_publisher().state.get_revision() + 1;
+
+  EXPECT_FALSE(is_current_at_rank(majority_rank + 2));
+}
+
+TEST_F(HealedPartitionTest, LastControllerSufficesAfterTheReconnectionTimeout) {
+  loop_.run_for(LivenessTimings(failure_timeout).reconnection_timeout - 300ms);
+
+  EXPECT_FALSE(is_current_at_rank(1));
+  EXPECT_TRUE(is_current_at_rank(1));
 }
 
 TEST_F(FrontendControlTest, TakesNoSteeringFromAControllerWhoseStoreLacksItsMark) {
@@ -369,6 +459,44 @@ TEST_F(FrontendControlTest, RelaysEachIkeSaToOneResponsiveController) {
   controllers_.clear();
   relay_handshakes();
   EXPECT_EQ(counters_.drops.get_count(DropReason::no_controller), 200U);
+}
+
+TEST_F(FrontendControlTest, RelaysAnEstablishedSaToItsLastSenderAndNothingToADedicatedScheduler) {
+  constexpr std::uint8_t ike_auth = 35;
+  constexpr std::uint8_t informational = 37;
+  constexpr std::size_t sa_count = 100;
+  const auto make_datagram = [](std::uint64_t spi, std::uint8_t exchange_type) {
+    proto::IkeDatagram datagram;
+    datagram.set_payload(copy_to_string(make_ike_header(spi, 1)));
+    datagram.mutable_payload()->at(18) = static_cast<char>(exchange_type);
+    *datagram.mutable_peer() = *datagram.mutable_gateway() = to_proto(make_endpoint("192.0.2.7:1"));
+    return datagram;
+  };
+  const auto count_relayed = [&](std::uint8_t exchange_type, const Controller& recipient) {
+    for (auto& [id, controller] : controllers_) controller->ike_payloads.clear();
+    loop_.run_for(2 * failure_timeout);
+    ForwarderEvents events;
+    for (std::uint64_t spi = 1; spi <= sa_count; ++spi) {
+      events.ike_datagrams.push_back(make_datagram(spi, exchange_type));
+    }
+    control_.handle_events(std::move(events));
+    loop_.run_for(1ms);
+    return recipient.ike_payloads.size();
+  };
+  Controller& scheduler = *controllers_.begin()->second;
+  scheduler.context.is_dedicated_scheduler = true;
+  const IncarnationId holder = controllers_.rbegin()->first;
+  for (std::uint64_t spi = 1; spi <= sa_count; ++spi) {
+    proto::ControlMessage message;
+    *message.mutable_ike_datagram() = make_datagram(spi, informational);
+    control_.handle_message({holder, Role::controller}, message);
+  }
+
+  EXPECT_EQ(count_relayed(informational, *controllers_.at(holder)), sa_count);
+  EXPECT_LT(count_relayed(ike_auth, *controllers_.at(holder)), sa_count * 3 / 4);
+  EXPECT_EQ(count_relayed(ike_auth, scheduler), 0);
+  controllers_.erase(holder);
+  EXPECT_GT(count_relayed(informational, scheduler), sa_count / 4);
 }
 
 TEST_F(FrontendControlTest, UpdateCarriesOneLargeNetworkAndAlsoTunnels) {

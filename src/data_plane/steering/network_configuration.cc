@@ -12,10 +12,28 @@ void sort_and_deduplicate(auto& values) {
   values.shrink_to_fit();
 }
 
+std::shared_ptr<const NetworkService> read_service(const proto::NetworkRecord& record) {
+  if (record.service_address().empty()) return nullptr;
+  NetworkService service{record.tenant(), to_ip_address(record.service_address())};
+  for (const std::string& address : record.service_peers()) {
+    NetworkService::Peer peer{to_ip_address(address)};
+    for (const proto::VxlanRoute& route : record.routes()) {
+      const IpPrefix prefix = to_ip_prefix(route.prefix());
+      if (prefix.length <= peer.route_length || !prefix.contains(peer.address)) continue;
+      peer.route_length = prefix.length;
+      peer.next_hop = {to_endpoint(route.vtep()), to_mac_address(route.router_mac())};
+    }
+    service.peers.push_back(peer);
+  }
+  return std::make_shared<const NetworkService>(std::move(service));
+}
+
 }  // namespace
 
 NetworkConfiguration::NetworkConfiguration(const proto::NetworkRecord& record)
-    : uid_(record.uid()), gateway_mac_(to_mac_address(record.gateway_mac())) {
+    : uid_(record.uid()),
+      gateway_mac_(to_mac_address(record.gateway_mac())),
+      service_(read_service(record)) {
   std::vector<IpPrefix> prefixes;
   for (const proto::VxlanRoute& route : record.routes()) {
     vteps_.push_back(to_endpoint(route.vtep()));

@@ -2,13 +2,34 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <memory>
 #include <vector>
 
 #include "proto/configuration.pb.h"
 #include "shared/common/address.h"
 #include "shared/common/identifiers.h"
+#include "shared/packet/route_table.h"
 
 namespace ipsecgw {
+
+// The address from which the controllers talk to some hosts of a network.
+struct NetworkService {
+  struct Peer {
+    IpAddress address;
+    int route_length = -1;  // Of the longest route to a VTEP that contains it, if there is one.
+    NextHop next_hop;
+  };
+
+  // Returns null if there is none.
+  [[nodiscard]] const Peer* find_peer(const IpAddress& peer_address) const {
+    const auto peer = std::ranges::find(peers, peer_address, &Peer::address);
+    return peer == peers.end() ? nullptr : &*peer;
+  }
+
+  std::string tenant;
+  IpAddress address;
+  std::vector<Peer> peers;
+};
 
 // The provider's side of a tenant network. It consists of sorted arrays, so that a packet thread
 // can search, replace and free it quickly however many routes the network has.
@@ -24,6 +45,8 @@ class NetworkConfiguration {
   [[nodiscard]] const Endpoint* find_vtep(const IpAddress& address) const;
   // In ascending order.
   [[nodiscard]] std::span<const Endpoint> get_vteps() const { return vteps_; }
+  // Returns null if the network has no service address.
+  [[nodiscard]] const NetworkService* get_service() const { return service_.get(); }
 
   // Whether the gateway answers the ARP request or neighbor solicitation of requester for target.
   // It answers only the network's routers, and only for addresses that no tenant host should have:
@@ -50,6 +73,7 @@ class NetworkConfiguration {
   std::vector<MacAddress> router_macs_;
   std::vector<IpAddress> first_hosts_;
   std::vector<Route> routes_;
+  std::shared_ptr<const NetworkService> service_;
 };
 
 }  // namespace ipsecgw

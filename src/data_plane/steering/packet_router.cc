@@ -162,6 +162,47 @@ void PacketRouter::send_ike_datagram(const proto::IkeDatagram& message) {
   counters_.sent_to_peers.increment();
 }
 
+void PacketRouter::send_service_packet(const proto::HostPacket& message) {
+  const Verdict verdict = route_service_packet(message);
+  if (!verdict) counters_.drops.count_drop(verdict.error());
+}
+
+PacketRouter::Verdict PacketRouter::route_service_packet(const proto::HostPacket& message) {
+  const TenantNetwork* network = table_.find_network(message.vni());
+  if (network == nullptr || network->get_entry().uid != message.network_uid()) {
+    return make_unexpected(DropReason::vni_mismatch);
+  }
+  ASSIGN_OR_RETURN(const IpPacketInfo& info, parse_ip_packet(as_byte_span(message.ip_packet())));
+  const NetworkConfiguration& configuration = network->get_configuration();
+  const NetworkService* service = configuration.get_service();
+  const NetworkService::Peer* peer = service ? service->find_peer(info.destination) : nullptr;
+  if (peer == nullptr || info.source != service->address) {
+    return make_unexpected(DropReason::no_route);
+  }
+  Bytes datagram(vxlan_headers_size);
+  datagram.insert(datagram.end(), message.ip_packet().begin(), message.ip_packet().end());
+  write_vxlan_headers(datagram,
+                      {message.vni(), peer->next_hop.router_mac, configuration.get_gateway_mac()});
+  if (peer->route_length > network->get_match_length(peer->address)) {
+    if (!edge_) return make_unexpected(DropReason::edge_closed);
+    edge_->vxlan.send_datagram(peer->next_hop.vtep, datagram);
+    counters_.sent_to_tenants.increment();
+    return {};
+  }
+  SteeringPacket packet{.source = network->get_entry().first_vtep,
+                        .size = static_cast<std::uint32_t>(datagram.size()),
+                        .is_from_tenant = true};
+  RETURN_IF_ERROR(check_verdict(packet, select_tunnel(table_, datagram, packet)));
+  return steer_tenant_packet(packet, MutableByteSpan(datagram).subspan(vxlan_headers_size),
+                             /*ds_field=*/0);
+}
+
+PacketRouter::Verdict PacketRouter::queue_service_packet(const SteeringPacket& packet,
+                                                         ByteSpan bytes) {
+  return service_queue_.add_packet(packet.vni, table_.find_network(packet.vni)->get_configuration(),
+                                   bytes);
+}
+
 void PacketRouter::send_edge_probe(const EdgeProbe& probe) {
   if (!edge_) return;
   DatagramOutput& output = probe.path.side_index() == peer_side_index ? edge_->nat_t : edge_->vxlan;
@@ -195,6 +236,7 @@ void PacketRouter::remove_network(Vni vni) {
 void PacketRouter::finish_iteration(TimePoint current_time) {
   drop_accounts_.send_reports(current_time);
   vtep_prober_.expire_replies(current_time);
+  service_queue_.advance_time(current_time);
   path_mtus_.expire_reports(current_time);
   // In arrival time, a backlog is thinned evenly instead of passing as one burst and then one gap.
   policers_.advance_time(current_time - congestion_.get_queue_delay());
@@ -311,6 +353,8 @@ PacketRouter::Verdict PacketRouter::steer_esp_packet(ReceivedRecord record) {
 PacketRouter::Verdict PacketRouter::steer_tenant_packet(SteeringPacket& packet,
                                                         MutableByteSpan bytes,
                                                         std::uint8_t ds_field) {
+  if (packet.tunnel_index == 0) [[unlikely]]
+    return queue_service_packet(packet, bytes);
   ASSIGN_OR_RETURN(const IpPacketInfo& info, parse_ip_packet(bytes));
   RETURN_IF_ERROR(decapsulate_ecn(bytes, ds_field));
   const PendingOffload offload = detect_offload(bytes, info);
@@ -347,6 +391,9 @@ PacketRouter::Verdict PacketRouter::steer_transit_datagram(const ReceivedRecord&
       packet.tunnel_index == record.tunnel_index) {
     drop_accounts_.count_tunnel_drop(record.tunnel_index, DropReason::no_route);
     return make_unexpected(DropReason::no_route);
+  }
+  if (packet.tunnel_index == 0) {
+    return queue_service_packet(packet, record.payload.subspan(vxlan_headers_size));
   }
   const LinkRecord header{.type = LinkRecordType::tenant_packet,
                           .tunnel_index = packet.tunnel_index,
@@ -386,11 +433,12 @@ std::optional<PacketRouter::Verdict> PacketRouter::answer_neighbor_request(
   const auto request = parse_neighbor_request(parse_vxlan_headers(datagram.payload).value(),
                                               datagram.payload.subspan(vxlan_headers_size));
   if (!request) return std::nullopt;
-  const NetworkConfiguration& network = table_.find_network(request->vni)->get_configuration();
+  const TenantNetwork& routes = *table_.find_network(request->vni);
+  const NetworkConfiguration& network = routes.get_configuration();
   const Endpoint* vtep = network.find_vtep(datagram.source.address);
   if (vtep == nullptr) return make_unexpected(DropReason::unknown_vtep);
   if (!network.is_next_hop(request->requester_mac, request->target,
-                           get_remote_prefix_length(table_, request->vni, request->target))) {
+                           routes.get_match_length(request->target))) {
     return make_unexpected(DropReason::no_route);
   }
   edge_->vxlan.send_datagram(*vtep, build_neighbor_reply(*request, network.get_gateway_mac()));

@@ -8,6 +8,7 @@
 #include "data_plane/steering/ike_queue.h"
 #include "data_plane/steering/node_links.h"
 #include "data_plane/steering/path_mtu_log.h"
+#include "data_plane/steering/service_queue.h"
 #include "data_plane/steering/soft_policers.h"
 #include "data_plane/steering/vtep_prober.h"
 #include "shared/packet/ip_packet.h"
@@ -63,6 +64,11 @@ class PacketRouter {
 
   void send_ike_datagram(const proto::IkeDatagram& message);
   void send_edge_probe(const EdgeProbe& probe);
+  // Routes a packet from a network's service address to one of its service peers.
+  void send_service_packet(const proto::HostPacket& message);
+  [[nodiscard]] std::vector<proto::HostPacket> take_service_packets() {
+    return service_queue_.take_packets();
+  }
 
   // Returns nullopt for a request that only starts probes.
   [[nodiscard]] std::optional<proto::PathCheckResponse> check_path(
@@ -88,6 +94,8 @@ class PacketRouter {
   Verdict steer_esp_packet(ReceivedRecord record);
   Verdict steer_tenant_packet(SteeringPacket& packet, MutableByteSpan bytes, std::uint8_t ds_field);
   Verdict steer_transit_datagram(const ReceivedRecord& record);
+  Verdict route_service_packet(const proto::HostPacket& message);
+  Verdict queue_service_packet(const SteeringPacket& packet, ByteSpan bytes);
   Verdict steer_record(SteeringPacket& packet, const ReceivedRecord& record);
   // Charges a drop to the tunnel or network of packet.
   Verdict check_verdict(const SteeringPacket& packet, SteeringVerdict verdict);
@@ -107,6 +115,7 @@ class PacketRouter {
   CongestionNotifier congestion_;
   PathMtuLog path_mtus_;
   DropAccounts drop_accounts_{table_, port_, node_links_};
+  ServiceQueue service_queue_;
   VtepProber vtep_prober_;
   DeviceProber device_prober_;
   // Anyone can forge such replies, and no tunnel's policer counts them.

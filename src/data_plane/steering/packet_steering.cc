@@ -67,21 +67,4 @@ SteeringVerdict police_packet(const TunnelLimits& limits,
                               /*max_nanoseconds=*/UINT64_MAX});
 }
 
-int get_remote_prefix_length(const SteeringTable& table, Vni vni, const IpAddress& destination) {
-  SteeringContext context{table};
-  const NetworkEntry* network = find_network_entry(&context, vni);
-  if (network == nullptr) return -1;
-  const std::uint32_t route = find_longest_route(
-      &context, network, vni, to_steering_address(destination), destination.is_ipv4());
-  if ((route & route_group_flag) != 0) {
-    return static_cast<int>(route - route_group_flag) -
-           (destination.is_ipv4() ? int{mapped_ipv4_prefix_length} : 0);
-  }
-  int length = -1;
-  for (const IpPrefix& prefix : table.get_remote_prefixes(route)) {
-    if (prefix.contains(destination)) length = std::max<int>(length, prefix.length);
-  }
-  return length;
-}
-
 }  // namespace ipsecgw

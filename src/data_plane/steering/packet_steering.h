@@ -20,8 +20,4 @@ namespace ipsecgw {
                                             std::span<MeterState, steering_class_count> meters,
                                             const SteeringPacket& packet, TimePoint time);
 
-// Returns the length of the network's longest remote prefix that contains destination, or -1.
-[[nodiscard]] int get_remote_prefix_length(const SteeringTable& table, Vni vni,
-                                           const IpAddress& destination);
-
 }  // namespace ipsecgw

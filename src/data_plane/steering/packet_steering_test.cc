@@ -1,8 +1,10 @@
 #include "data_plane/steering/packet_steering.h"
 
 #include <random>
+#include <set>
 
 #include "data_plane/steering/testing/forwarder_fixture.h"
+#include "shared/common/packed_prefixes.h"
 #include "shared/packet/rendezvous_hash.h"
 
 namespace ipsecgw {
@@ -31,6 +33,29 @@ class PacketSteeringTest : public ForwarderFixture {
   }
   void withdraw_route(TunnelIndex index, std::uint32_t priority) {
     set_route(index, priority, /*is_withdrawn=*/true);
+  }
+  struct Announcement {
+    std::string prefix = "10.1.0.0/24";
+    int as_path_length = 1;
+    std::uint32_t med = 0;
+  };
+  void learn_routes(TunnelIndex index, const std::vector<Announcement>& announcements,
+                    std::uint32_t priority = 0, bool is_withdrawn = false) {
+    proto::SteeringUpdate update = make_next_update();
+    auto& tunnel = add_tunnel(update, make_tunnel_target(index, 1, workers_[0].id), vni, "::/0");
+    tunnel.clear_remote_prefixes();
+    tunnel.set_route_priority(priority);
+    tunnel.set_is_withdrawn(is_withdrawn);
+    std::string content;
+    for (const auto& [prefix, as_path_length, med] : announcements) {
+      proto::BgpRouteGroup& group = *tunnel.add_learned_routes();
+      append_packed_prefix(group, make_prefix(prefix));
+      group.mutable_as_path()->Resize(as_path_length, 65'010);
+      group.set_med(med);
+      content += group.SerializeAsString();
+    }
+    tunnel.set_learned_routes_digest(std::hash<std::string>()(content));
+    apply_update(update);
   }
   void remove_tunnel(TunnelIndex index) {
     proto::SteeringUpdate update = make_next_update();
@@ -89,6 +114,81 @@ TEST_F(PacketSteeringTest, SpreadsFlowsEvenlyAndMovesOnlyThoseOfAWithdrawnTunnel
   const std::vector<TunnelIndex> current = route_flows();
   for (int flow = 0; flow < flow_count; ++flow) {
     ASSERT_EQ(current[flow] != original[flow], original[flow] == 2) << "flow=" << flow;
+  }
+}
+
+TEST_F(PacketSteeringTest, PrefersLongerPrefixThenStaticThenPriorityThenPathLengthThenMed) {
+  learn_routes(11, {{.as_path_length = 3, .med = 20}});
+  EXPECT_THAT(route_flows(), Each(11));
+  learn_routes(12, {{.as_path_length = 3, .med = 10}});
+  EXPECT_THAT(route_flows(), Each(12));
+  learn_routes(13, {{.as_path_length = 2, .med = 30}});
+  EXPECT_THAT(route_flows(), Each(13));
+  learn_routes(14, {{.as_path_length = 9, .med = 40}}, /*priority=*/1);
+  EXPECT_THAT(route_flows(), Each(14));
+  set_route(15, /*priority=*/500);
+  EXPECT_THAT(route_flows(), Each(15));
+  learn_routes(16, {{.prefix = "10.1.0.0/25", .as_path_length = 20}}, /*priority=*/900);
+  EXPECT_THAT(route_flows(), Each(16));
+
+  learn_routes(16, {});
+  EXPECT_THAT(route_flows(), Each(15));
+  withdraw_route(15, /*priority=*/500);
+  EXPECT_THAT(route_flows(), Each(14));
+  learn_routes(14, {{.as_path_length = 9, .med = 40}}, /*priority=*/1, /*is_withdrawn=*/true);
+  EXPECT_THAT(route_flows(), Each(13));
+  learn_routes(13, {{.as_path_length = 4, .med = 30}});
+  EXPECT_THAT(route_flows(), Each(12));
+  remove_tunnel(12);
+  EXPECT_THAT(route_flows(), Each(11));
+}
+
+TEST_F(PacketSteeringTest, EqualLearnedRoutesShareFlowsWhateverTheOrderOfTheirArrival) {
+  constexpr TunnelIndex first_index = 11;
+  constexpr TunnelIndex end_index = first_index + route_slot_count + 4;
+  for (TunnelIndex index = first_index; index < end_index; ++index) learn_routes(index, {{}});
+  const std::vector<TunnelIndex> tunnels = route_flows();
+  EXPECT_EQ(std::set(tunnels.begin(), tunnels.end()).size(), route_slot_count);
+
+  for (TunnelIndex index = first_index; index < end_index; ++index) learn_routes(index, {});
+  EXPECT_THAT(route_flows(), Each(0));
+  for (TunnelIndex index = end_index; index-- > first_index;) learn_routes(index, {{}});
+  EXPECT_EQ(route_flows(), tunnels);
+}
+
+TEST_F(PacketSteeringTest, FollowsRandomChangesOfLearnedRoutes) {
+  std::mt19937 random(1);
+  std::map<TunnelIndex, std::vector<Announcement>> announcements;
+  for (int step = 0; step < 200; ++step) {
+    const auto index = static_cast<TunnelIndex>(11 + random() % 3);
+    std::set<IpPrefix> prefixes;
+    for (std::size_t count = random() % 12; count > 0; --count) {
+      const auto length = static_cast<std::uint8_t>(19 + random() % 6);
+      const IpAddress address = make_address(fmt::format("10.1.{}.0", random() % 32));
+      prefixes.insert({address.fill_host_bits(length, false), length});
+    }
+    announcements[index].clear();
+    for (const IpPrefix& prefix : prefixes) {
+      announcements[index].push_back(
+          {prefix.to_string(), static_cast<int>(1 + random() % 2), index});
+    }
+    learn_routes(index, announcements[index]);
+
+    for (int subnet = 0; subnet < 33; ++subnet) {
+      const IpAddress host = make_address(fmt::format("10.1.{}.1", subnet));
+      std::tuple<int, int, TunnelIndex> expected{1, 0, 0};
+      for (const auto& [tunnel, routes] : announcements) {
+        for (const Announcement& route : routes) {
+          const IpPrefix prefix = make_prefix(route.prefix);
+          if (!prefix.contains(host)) continue;
+          expected = std::min(expected, {-prefix.length, route.as_path_length, tunnel});
+        }
+      }
+      ASSERT_EQ(route_packet(make_udp_packet("10.2.0.1:1", host.to_string() + ":1")),
+                std::get<2>(expected));
+      ASSERT_EQ(forwarder_.get_table().find_network(vni)->get_match_length(host),
+                -std::get<0>(expected));
+    }
   }
 }
 

@@ -22,6 +22,7 @@ enum {
   inline_route_count = 2,
   // A route is zero for none, a tunnel index, or this flag and the prefix length of a tunnel group.
   route_group_flag = 0x40000000,
+  service_route = 0x20000000,  // The route of a network's service address.
 
   // A tunnel's target is the slot of its worker, above which is that of its standby. Zero is none.
   worker_slot_bits = 16,
@@ -123,7 +124,7 @@ struct SteeringPacket {
   __u32 is_from_tenant;
 
   __u32 vni;
-  __u32 tunnel_index;
+  __u32 tunnel_index;  // Zero in an accepted packet from a tenant: it is for the service address.
   __u32 payload_size;  // Of the ESP packet or the inner IP packet.
   // It is from a VTEP of the network, and may be ARP or a neighbor solicitation.
   __u32 may_be_neighbor_request;

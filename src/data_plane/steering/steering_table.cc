@@ -73,7 +73,7 @@ std::optional<proto::TunnelTarget> SteeringTable::apply_target(const proto::Tunn
   if (target.epoch() >= tunnel.epoch && !nodes_.contains(to_owner_id(target.worker().owner()))) {
     return std::nullopt;
   }
-  set_target(tunnel, target);
+  if (target.epoch() > tunnel.epoch) set_target(tunnel, target);
   proto::TunnelTarget current_target = target;
   current_target.set_epoch(tunnel.epoch);
   *current_target.mutable_worker() = to_proto(tunnel.worker);
@@ -86,24 +86,10 @@ const TenantNetwork* SteeringTable::find_network(Vni vni) const {
   return &iterator->second.network;
 }
 
-std::vector<IpAddress> SteeringTable::list_peer_addresses() const {
-  std::vector<IpAddress> addresses;
-  for (const auto& [index, tunnel] : tunnels_) {
-    if (tunnel.commitment.peer_address) addresses.push_back(*tunnel.commitment.peer_address);
-  }
-  return addresses;
-}
-
 std::optional<TunnelCommitment> SteeringTable::find_commitment(TunnelIndex tunnel_index) const {
   const auto iterator = tunnels_.find(tunnel_index);
   if (iterator == tunnels_.end()) return std::nullopt;
   return iterator->second.commitment;
-}
-
-std::span<const IpPrefix> SteeringTable::get_remote_prefixes(TunnelIndex tunnel_index) const {
-  const auto iterator = tunnels_.find(tunnel_index);
-  if (iterator == tunnels_.end()) return {};
-  return iterator->second.remote_prefixes;
 }
 
 SteeringTable::Network& SteeringTable::get_or_add_network(Vni vni) {
@@ -144,6 +130,7 @@ void SteeringTable::set_tunnel(const proto::SteeringTunnel& message) {
 
   Tunnel& tunnel = tunnels_[index];
   remove_routes(index, tunnel);
+  if (tunnel.commitment.vni != message.vni()) remove_learned_routes(index, tunnel);
   tunnel.uid = target.tunnel_uid();
   tunnel.stream_number = stream_number_;
   const TunnelCommitment previous_commitment =
@@ -176,8 +163,12 @@ void SteeringTable::set_placement(Tunnel& tunnel, const proto::SteeringTunnel& m
     tunnel.published_worker = make_link_member_id(to_worker_id(target.worker()));
   }
   // The target of a planned move may not be ready for packets before the shard's SteerCommand.
-  if (message.is_target_active() || !nodes_.contains(tunnel.worker.owner))
-    set_target(tunnel, target);
+  const bool is_later = target.epoch() > tunnel.epoch &&
+                        (message.is_target_active() || !nodes_.contains(tunnel.worker.owner));
+  // Across a partition, two controllers can start one epoch. No command follows an activation.
+  const bool is_winner = target.epoch() == tunnel.epoch && message.is_target_active() &&
+                         to_worker_id(target.worker()) != tunnel.worker;
+  if (is_later || is_winner) set_target(tunnel, target);
   if (tunnel.epoch == 0) return;
   std::optional<LinkMemberId> standby;
   if (target.epoch() < tunnel.epoch) {
@@ -196,14 +187,20 @@ void SteeringTable::add_routes(Tunnel& tunnel, std::vector<IpPrefix> prefixes,
   tunnel.remote_prefixes = std::move(prefixes);
   TenantNetwork& network = get_or_add_network(tunnel.commitment.vni).network;
   for (const IpPrefix& prefix : tunnel.remote_prefixes) {
-    network.add_route(prefix, message.target().tunnel_index(),
-                      {message.is_withdrawn(), message.route_priority()});
+    network.add_route(
+        prefix, message.target().tunnel_index(),
+        {.is_withdrawn = message.is_withdrawn(), .priority = message.route_priority()});
+  }
+  if (message.learned_routes().empty()) {
+    remove_learned_routes(message.target().tunnel_index(), tunnel);
+  } else {
+    if (!tunnel.learned_routes) tunnel.learned_routes = std::make_unique<LearnedRoutes>();
+    tunnel.learned_routes->update_routes(message, network);
   }
   commit_network(tunnel.commitment.vni);
 }
 
 void SteeringTable::set_target(Tunnel& tunnel, const proto::TunnelTarget& target) {
-  if (target.epoch() <= tunnel.epoch) return;
   const TunnelIndex index = target.tunnel_index();
   const std::optional<LinkMemberId> previous_worker = find_worker(index);
   remove_from_owner(tunnel);
@@ -253,6 +250,7 @@ void SteeringTable::remove_tunnel(TunnelIndex tunnel_index) {
   const auto iterator = tunnels_.find(tunnel_index);
   if (iterator == tunnels_.end()) return;
   remove_routes(tunnel_index, iterator->second);
+  remove_learned_routes(tunnel_index, iterator->second);
   commit_network(iterator->second.commitment.vni);
   remove_from_owner(iterator->second);
   workers_.set_target(tunnel_index, std::nullopt);
@@ -266,6 +264,12 @@ void SteeringTable::remove_routes(TunnelIndex tunnel_index, Tunnel& tunnel) {
     networks_.at(tunnel.commitment.vni).network.remove_route(prefix, tunnel_index);
   }
   tunnel.remote_prefixes.clear();
+}
+
+void SteeringTable::remove_learned_routes(TunnelIndex tunnel_index, Tunnel& tunnel) {
+  if (const auto routes = std::exchange(tunnel.learned_routes, nullptr)) {
+    routes->remove_routes(tunnel_index, get_or_add_network(tunnel.commitment.vni).network);
+  }
 }
 
 void SteeringTable::commit_network(Vni vni) {

@@ -10,6 +10,7 @@
 
 #include "data_plane/packet_io/link/link_record.h"
 #include "data_plane/steering/forwarder_message.h"
+#include "data_plane/steering/learned_routes.h"
 #include "data_plane/steering/tenant_network.h"
 #include "data_plane/steering/worker_table.h"
 #include "proto/steering.pb.h"
@@ -77,9 +78,6 @@ class SteeringTable {
 
   // Returns nullopt if the tunnel is unknown.
   [[nodiscard]] std::optional<TunnelCommitment> find_commitment(TunnelIndex tunnel_index) const;
-  [[nodiscard]] std::vector<IpAddress> list_peer_addresses() const;
-  // It is empty if the tunnel is unknown.
-  [[nodiscard]] std::span<const IpPrefix> get_remote_prefixes(TunnelIndex tunnel_index) const;
 
   // Starts loading what find_network() reads.
   void prefetch_network(Vni vni) const { prefetch_table_entry(networks_, vni); }
@@ -101,7 +99,8 @@ class SteeringTable {
     std::uint64_t uid = 0;
     TunnelCommitment commitment;
     std::vector<IpPrefix> remote_prefixes;
-    Epoch epoch = 0;  // Zero until it has a target.
+    std::unique_ptr<LearnedRoutes> learned_routes;  // Null if there are none.
+    Epoch epoch = 0;                                // Zero until it has a target.
     WorkerId worker;
     // The latest active target of an update. It gets the packets if the target of a command fails
     // before the publisher has learned of that.
@@ -124,6 +123,7 @@ class SteeringTable {
   void remove_network(Vni vni);
   void remove_tunnel(TunnelIndex tunnel_index);
   void remove_routes(TunnelIndex tunnel_index, Tunnel& tunnel);
+  void remove_learned_routes(TunnelIndex tunnel_index, Tunnel& tunnel);
   void commit_network(Vni vni);
   void remove_from_owner(const Tunnel& tunnel);
   void remove_entries_of_earlier_streams();

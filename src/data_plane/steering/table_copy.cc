@@ -44,6 +44,8 @@ void TableCopy::update_placement(const proto::SteeringTunnel& update) {
   *tunnel.mutable_target() = update.target();
   tunnel.set_is_target_active(update.is_target_active());
   tunnel.set_is_withdrawn(update.is_withdrawn());
+  *tunnel.mutable_learned_routes() = update.learned_routes();
+  tunnel.set_learned_routes_digest(update.learned_routes_digest());
   tunnel.clear_standby();
   if (update.has_standby()) *tunnel.mutable_standby() = update.standby();
   set_tunnel(std::move(tunnel));

@@ -4,6 +4,7 @@ namespace ipsecgw {
 namespace {
 
 constexpr NetworkValue empty_value{};
+static_assert(max_equal_route_count == route_slot_count);
 
 unsigned get_length_offset(const IpAddress& address) {
   return address.is_ipv4() ? unsigned{mapped_ipv4_prefix_length} : 0;
@@ -38,6 +39,13 @@ void TenantNetwork::set_configuration(NetworkConfiguration configuration) {
   mirror_vteps(configuration_, previous, &empty_value);
   mirror_entry();
   mirror_vteps(previous, configuration_, nullptr);
+  if (const NetworkService* service = previous.get_service()) {
+    remove_route({service->address, 32}, service_route);
+  }
+  if (const NetworkService* service = configuration_.get_service()) {
+    add_route({service->address, 32}, service_route);
+  }
+  commit_routes();
 }
 
 void TenantNetwork::add_route(const IpPrefix& remote_prefix, TunnelIndex tunnel_index,
@@ -46,9 +54,12 @@ void TenantNetwork::add_route(const IpPrefix& remote_prefix, TunnelIndex tunnel_
   changed_prefixes_.push_back(remote_prefix);
 }
 
-void TenantNetwork::remove_route(const IpPrefix& remote_prefix, TunnelIndex tunnel_index) {
+void TenantNetwork::remove_route(const IpPrefix& remote_prefix, TunnelIndex tunnel_index,
+                                 bool is_learned) {
   auto& candidates = prefixes_.at(remote_prefix).candidates;
-  candidates.erase(std::ranges::find(candidates, tunnel_index, &Candidate::tunnel_index));
+  candidates.erase(std::ranges::find_if(candidates, [&](const Candidate& candidate) {
+    return candidate.tunnel_index == tunnel_index && candidate.preference.is_learned == is_learned;
+  }));
   changed_prefixes_.push_back(remote_prefix);
 }
 
@@ -71,6 +82,21 @@ void TenantNetwork::commit_routes() {
   mirror_entry();
 }
 
+// A prefix that contains address, and precedes one that does not, contains that one too.
+int TenantNetwork::get_match_length(const IpAddress& address) const {
+  IpPrefix bound{address, static_cast<std::uint8_t>(address.get_bit_count())};
+  while (true) {
+    const auto successor = prefixes_.upper_bound(bound);
+    if (successor == prefixes_.begin()) return -1;
+    const IpPrefix& prefix = std::prev(successor)->first;
+    if (prefix.contains(address)) return prefix.length;
+    if (prefix.address.get_family() != address.get_family()) return -1;
+    while (!bound.contains(prefix.address)) {
+      bound.address = address.fill_host_bits(--bound.length, false);
+    }
+  }
+}
+
 const NetworkValue* TenantNetwork::find_value(const NetworkKey& key) const {
   if (key.kind == network_key_vtep) {
     const bool is_ipv4 = is_same_address(truncate_address(key.address, mapped_ipv4_prefix_length),
@@ -83,14 +109,18 @@ const NetworkValue* TenantNetwork::find_value(const NetworkKey& key) const {
 
 // If every route is withdrawn, one stays in use, because its peer may be slow rather than dead.
 bool TenantNetwork::select_route(const IpPrefix& remote_prefix, Prefix& prefix) {
-  NetworkValue group{};
-  std::size_t tunnel_count = 0;
+  absl::InlinedVector<TunnelIndex, route_slot_count> tunnels;
   const auto best = std::ranges::min_element(prefix.candidates, {}, &Candidate::preference);
   for (const Candidate& candidate : prefix.candidates) {
     if (candidate.preference != best->preference) continue;
-    if (candidate.preference.priority == 0) tunnel_count = 0;
-    if (tunnel_count < route_slot_count) group.slots[tunnel_count++] = candidate.tunnel_index;
+    if (candidate.preference.priority == 0) tunnels.clear();
+    tunnels.push_back(candidate.tunnel_index);
   }
+  // Front ends learn routes in different orders, and must agree on those that fit the group.
+  std::ranges::sort(tunnels);
+  const std::size_t tunnel_count = std::min<std::size_t>(tunnels.size(), route_slot_count);
+  NetworkValue group{};
+  std::copy_n(tunnels.begin(), tunnel_count, group.slots);
   std::uint32_t route = group.slots[0];
   // A group lasts as long as its prefix, so that a reader who has the route also finds the group.
   if (tunnel_count > 1 || (prefix.route & route_group_flag) != 0) {

@@ -10,16 +10,9 @@
 #include "data_plane/steering/network_configuration.h"
 #include "data_plane/steering/steering_mirror.h"
 #include "shared/packet/prefetch.h"
+#include "shared/packet/route_preference.h"
 
 namespace ipsecgw {
-
-// Of the tunnels that share a prefix, those with the lowest value carry it.
-struct RoutePreference {
-  bool is_withdrawn = false;
-  std::uint32_t priority = 0;  // Zero for a tunnel that shares no prefix.
-
-  auto operator<=>(const RoutePreference&) const = default;
-};
 
 // What a front end knows about one VNI, and the steering entries that follow from it. Routes and
 // configuration may arrive in either order. See journal/route-lookup.md.
@@ -34,13 +27,16 @@ class TenantNetwork {
   // While a prefix passes from a deleted tunnel to a new one, both hold it and the later is used.
   void add_route(const IpPrefix& remote_prefix, TunnelIndex tunnel_index,
                  RoutePreference preference = {});
-  // The route must have been added.
-  void remove_route(const IpPrefix& remote_prefix, TunnelIndex tunnel_index);
+  // The route must have been added. A tunnel may have a learned and a configured one to a prefix.
+  void remove_route(const IpPrefix& remote_prefix, TunnelIndex tunnel_index,
+                    bool is_learned = false);
   // Updates the entries, in which a route that was removed and added again is never absent.
   void commit_routes();
 
   [[nodiscard]] bool is_configured() const { return !configuration_.is_empty(); }
   [[nodiscard]] bool has_routes() const { return !prefixes_.empty(); }
+  // Returns the length of the longest prefix that contains address, or -1.
+  [[nodiscard]] int get_match_length(const IpAddress& address) const;
   [[nodiscard]] const NetworkConfiguration& get_configuration() const { return configuration_; }
 
   [[nodiscard]] const NetworkEntry& get_entry() const { return entry_; }

@@ -9,6 +9,7 @@
 #include "management/deployment/deployment_files.h"
 #include "management/local_cluster/local_cluster.h"
 #include "shared/common/text.h"
+#include "shared/common/units.h"
 
 namespace ipsecgw::cli {
 namespace {
@@ -71,6 +72,61 @@ Expected<Output> show_cluster(FieldReader& arguments) {
   ASSIGN_OR_RETURN(const auto client, create_status_client(arguments));
   ASSIGN_OR_RETURN(const Json cluster, client->get_resource("/v1/cluster"));
   return Output{cluster, format_fields(cluster, {"is_ready", "unready_reasons", "lost_nodes"})};
+}
+
+Expected<Output> show_capacity(FieldReader& arguments) {
+  std::string path = fmt::format("/v1/capacity?gcm_only={}", arguments.has_field("gcm_only"));
+  if (const auto size = arguments.read_optional("packet_size", parse_string))
+    path += "&packet_size=" + encode_url_component(*size);
+  ASSIGN_OR_RETURN(const auto client, create_api_client(arguments));
+  ASSIGN_OR_RETURN(const Json capacity, client->get_resource(path));
+  Json rows = capacity.at("frontend_groups");
+  for (Json& row : rows) row["resource"] = "group " + row.at("name").get<std::string>();
+  rows.insert(rows.begin(), capacity.at("nodes"))
+      ->update({{"resource", "nodes"}, {"free_transit_rate", nullptr}});
+  return Output{capacity, format_table(rows, {"resource", "committed_utilization", "free_rate",
+                                              "free_transit_rate", "largest_tunnel_rate"})};
+}
+
+// Returns an empty string if the cluster is ready and has lost no node.
+Expected<std::string> find_unready_reason(ApiClient& client) {
+  const Expected<Json> cluster = client.get_resource("/v1/cluster");
+  if (!cluster && cluster.error().code == ErrorCode::unavailable) return cluster.error().message;
+  RETURN_IF_ERROR(cluster);
+  if (cluster->at("is_ready") != true)
+    return "not ready: " + format_value("unready_reasons", cluster->at("unready_reasons"));
+  const Json& lost_nodes = cluster->at("lost_nodes");
+  if (lost_nodes.empty()) return std::string();
+  return fmt::format("node '{0}' is lost; start it, or run `cluster forget {0}`",
+                     lost_nodes.front().get<std::string>());
+}
+
+// A member that has just stopped or hung still counts as ready, so one reading proves nothing.
+Expected<Output> wait_for_cluster(FieldReader& arguments) {
+  constexpr Duration poll_interval = 100ms;
+  const Duration timeout = arguments.read_optional("timeout", parse_duration).value_or(10min);
+  const Duration stable_time = arguments.read_optional("stable_for", parse_duration).value_or(3s);
+  if (stable_time >= timeout) arguments.reject_field("timeout", "must exceed --stable-for");
+  ASSIGN_OR_RETURN(const auto client, create_status_client(arguments));
+  ProgressReporter progress;
+  TimePoint ready_time = TimePoint::max();
+  std::string last_reason = "no reading was early enough";
+  for (const TimePoint deadline = Clock::now() + timeout; Clock::now() < deadline;
+       std::this_thread::sleep_for(poll_interval)) {
+    const TimePoint request_time = Clock::now();
+    ASSIGN_OR_RETURN(const std::string reason, find_unready_reason(*client));
+    if (reason.empty()) {
+      ready_time = std::min(ready_time, Clock::now());
+      if (request_time - ready_time >= stable_time)
+        return Output{{{"is_ready", true}}, "The cluster is ready.\n"};
+    } else {
+      ready_time = TimePoint::max();
+      last_reason = reason;
+      progress.report_progress("Waiting: " + reason);
+    }
+  }
+  return make_error(ErrorCode::unavailable, "the cluster was not ready for {} within {}: {}",
+                    format_duration(stable_time), format_duration(timeout), last_reason);
 }
 
 Expected<bool> is_listed_member(ApiClient& client, const std::string& name) {
@@ -199,6 +255,18 @@ CommandGroup make_cluster_commands() {
         "--inventory inventory.yaml --output-dir deployment"},
        {"status", "List the processes of the local cluster", {}, get_cluster_status},
        {"show", "Show readiness and members as the API reports them", {}, show_cluster},
+       {"wait",
+        "Wait until the cluster is ready, as between the restarts of an upgrade",
+        {{"--timeout", "DURATION", "Fail after this time (default: 10m)"},
+         {"--stable-for", "DURATION", "Time for which it must stay ready (default: 3s)"}},
+        wait_for_cluster,
+        "--timeout 2m"},
+       {"capacity",
+        "Show how much more admission accepts",
+        {{"--packet-size", "BYTES", "Mean size, in place of the default packet rate"},
+         {"--gcm-only", "", "For tunnels that allow only AES-GCM", Arity::flag}},
+        show_capacity,
+        "--packet-size 1400 --gcm-only"},
        {"forget",
         "Stop expecting a lost node or front end to return",
         {{"NAME", "", "Name of the process", Arity::required}},

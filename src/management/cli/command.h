@@ -78,6 +78,7 @@ struct CommandGroup {
 [[nodiscard]] CommandGroup make_export_command();
 [[nodiscard]] CommandGroup make_audit_commands();
 [[nodiscard]] CommandGroup make_usage_command();
+[[nodiscard]] CommandGroup make_log_command();
 [[nodiscard]] CommandGroup make_node_commands();
 [[nodiscard]] CommandGroup make_frontend_commands();
 [[nodiscard]] CommandGroup make_store_commands();

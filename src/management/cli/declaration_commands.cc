@@ -11,6 +11,7 @@
 #include "management/cli/declaration_file.h"
 #include "management/cli/field_options.h"
 #include "management/cli/progress_reporter.h"
+#include "management/cli/pruning.h"
 #include "shared/common/address.h"
 #include "shared/common/units.h"
 
@@ -41,21 +42,22 @@ std::vector<Resources> divide_into_batches(Resources resources) {
   return batches;
 }
 
-enum class ApplyMode { field_check, dry_run, change };
+enum class ApplyMode { field_check, dry_run, deletion_dry_run, change };
 
 // Sends resources to POST /v1/apply over several connections. A dry run uses only one, because its
-// batches depend on each other.
+// batches depend on each other. It continues the dry run of dry_run_token, unless that is empty.
 class BatchSender {
  public:
   BatchSender(std::span<const std::unique_ptr<ApiClient>> clients, Resources resources,
-              ApplyMode mode)
-      : clients_(mode == ApplyMode::dry_run ? clients.first(1) : clients),
+              ApplyMode mode, std::string dry_run_token = "")
+      : clients_(has_dry_run_token(mode) ? clients.first(1) : clients),
         resources_(resources),
         mode_(mode),
+        dry_run_token_(std::move(dry_run_token)),
         results_(resources.size()) {}
 
-  // Returns the result for each resource.
-  Expected<std::vector<Json>> send_resources() && {
+  // Returns the result for each resource. Call it once.
+  Expected<std::vector<Json>> send_resources() {
     for (auto first = resources_.begin(); first != resources_.end();) {
       const auto end = std::find_if(first, resources_.end(), [&](const DeclaredResource& resource) {
         return resource.type != first->type;
@@ -70,7 +72,13 @@ class BatchSender {
     return std::move(results_);
   }
 
+  [[nodiscard]] const std::string& get_dry_run_token() const { return dry_run_token_; }
+
  private:
+  static bool has_dry_run_token(ApplyMode mode) {
+    return mode == ApplyMode::dry_run || mode == ApplyMode::deletion_dry_run;
+  }
+
   void send_batches(ApiClient& client) {
     std::unique_lock lock(mutex_);
     while (status_ && next_batch_index_ < batches_.size()) {
@@ -90,7 +98,7 @@ class BatchSender {
   [[nodiscard]] std::string get_path() const {
     if (mode_ == ApplyMode::change) return "/v1/apply";
     if (mode_ == ApplyMode::field_check) return "/v1/apply?dry_run=true&fields_only=true";
-    return "/v1/apply?dry_run=true" +
+    return fmt::format("/v1/apply?dry_run=true&delete={}", mode_ == ApplyMode::deletion_dry_run) +
            (dry_run_token_.empty() ? "" : "&dry_run_token=" + encode_url_component(dry_run_token_));
   }
 
@@ -99,7 +107,7 @@ class BatchSender {
     Json& items = body[batch.front().type->get_collection_name()];
     for (const DeclaredResource& resource : batch) items.push_back(resource.body);
     ASSIGN_OR_RETURN(Json response, client.post_resource(get_path(), body));
-    if (mode_ == ApplyMode::dry_run) dry_run_token_ = response.value("dry_run_token", "");
+    if (has_dry_run_token(mode_)) dry_run_token_ = response.value("dry_run_token", "");
     Json& results = response["results"];
     if (results.size() != batch.size()) {
       return make_error(ErrorCode::internal, "the API returned {} results for {} resources",
@@ -156,6 +164,7 @@ std::vector<std::string> list_failures(Resources resources, const std::vector<Js
 }
 
 Output describe_changes(Resources resources, const std::vector<Json>& results,
+                        const std::vector<UndeclaredResource>& deletions,
                         std::size_t declared_count, bool is_dry_run) {
   Json changes = Json::array();
   std::vector<std::string> lines;
@@ -172,13 +181,24 @@ Output describe_changes(Resources resources, const std::vector<Json>& results,
   }
   const std::size_t updated_count = lines.size() - created_count;
   const std::size_t unchanged_count = declared_count - lines.size();
+  // They come first, so that a long list does not hide them.
+  std::vector<std::string> deletion_lines;
+  for (const UndeclaredResource& deletion : deletions) {
+    const std::string& label = deletion.resource.label;
+    changes.push_back(
+        {{"action", "delete"}, {"resource", label}, {"changed_fields", Json::array()}});
+    deletion_lines.push_back("delete " + label);
+  }
+  lines.insert(lines.begin(), deletion_lines.begin(), deletion_lines.end());
   Output output{{{"is_dry_run", is_dry_run},
                  {"created_count", created_count},
                  {"updated_count", updated_count},
+                 {"deleted_count", deletions.size()},
                  {"unchanged_count", unchanged_count}},
-                fmt::format("{}{} created, {} updated, {} unchanged{}\n", join_first_lines(lines),
-                            created_count, updated_count, unchanged_count,
-                            is_dry_run ? " (dry run: nothing was applied)" : "")};
+                fmt::format("{}{} created, {} updated, {}{} unchanged{}\n", join_first_lines(lines),
+                            created_count, updated_count,
+                            deletions.empty() ? "" : fmt::format("{} deleted, ", deletions.size()),
+                            unchanged_count, is_dry_run ? " (dry run: nothing was applied)" : "")};
   output.json["changes"] = std::move(changes);
   return output;
 }
@@ -235,11 +255,6 @@ void collect_vteps(const Json& network, std::set<IpAddress>& vteps) {
   }
 }
 
-std::string get_tenant_name(const DeclaredResource& resource) {
-  const std::string name = resource.label.substr(resource.label.find(' ') + 1);
-  return name.substr(0, name.find('/'));
-}
-
 bool changes_field(const Json& result, const char* field) {
   const Json fields = result.value("changed_fields", Json::array());
   return std::find(fields.begin(), fields.end(), field) != fields.end();
@@ -293,8 +308,10 @@ Expected<VtepChanges> find_vtep_changes(ApiClient& client, Resources resources,
 // changed.
 Expected<std::vector<Json>> check_resources(std::span<const std::unique_ptr<ApiClient>> clients,
                                             Resources resources, ApplyMode mode,
-                                            const std::set<IpAddress>& removed_vteps) {
-  if (removed_vteps.empty()) return BatchSender(clients, resources, mode).send_resources();
+                                            const std::set<IpAddress>& removed_vteps,
+                                            const std::string& dry_run_token = "") {
+  if (removed_vteps.empty())
+    return BatchSender(clients, resources, mode, dry_run_token).send_resources();
   std::vector<DeclaredResource> copies(resources.begin(), resources.end());
   std::vector<std::size_t> deferred_indexes;
   for (std::size_t index = 0; index < copies.size(); ++index) {
@@ -303,7 +320,8 @@ Expected<std::vector<Json>> check_resources(std::span<const std::unique_ptr<ApiC
     copies[index].body.erase("peer_address");
     deferred_indexes.push_back(index);
   }
-  ASSIGN_OR_RETURN(auto results, BatchSender(clients, copies, mode).send_resources());
+  ASSIGN_OR_RETURN(auto results,
+                   BatchSender(clients, copies, mode, dry_run_token).send_resources());
   for (const std::size_t index : deferred_indexes) {
     Json& result = results[index];
     if (result.at("action") == "none") result["action"] = "update";
@@ -316,7 +334,7 @@ Expected<std::vector<Json>> check_resources(std::span<const std::unique_ptr<ApiC
 void refuse_declared_vteps(Resources resources, std::vector<Json>& plan) {
   std::map<std::string, std::set<IpAddress>> vteps_by_tenant;
   for (std::size_t index = 0; index < resources.size(); ++index) {
-    std::set<IpAddress>& vteps = vteps_by_tenant[get_tenant_name(resources[index])];
+    std::set<IpAddress>& vteps = vteps_by_tenant[resources[index].get_tenant_name()];
     collect_vteps(resources[index].body, vteps);
     const auto address = find_address(resources[index].body, "peer_address");
     if (!address || !vteps.contains(*address) || plan[index].at("action") == "none") continue;
@@ -342,11 +360,11 @@ void refuse_rates_above_limits(Resources resources, std::vector<Json>& plan) {
   std::map<std::string, std::optional<std::uint64_t>> limits;
   for (std::size_t index = 0; index < plan.size(); ++index) {
     if (!changes_field(plan[index], "max_peak_rate")) continue;
-    limits[get_tenant_name(resources[index])] =
+    limits[resources[index].get_tenant_name()] =
         FieldReader(resources[index].body).read_optional("max_peak_rate", parse_bit_rate);
   }
   for (std::size_t index = 0; index < plan.size(); ++index) {
-    const auto limit = limits[get_tenant_name(resources[index])];
+    const auto limit = limits[resources[index].get_tenant_name()];
     if (!limit || find_new_peak_rate(resources[index], plan[index]) <= limit) continue;
     plan[index] = {
         {"action", "fail"},
@@ -366,13 +384,13 @@ Expected<std::vector<std::size_t>> defer_lower_peak_limits(ApiClient& client,
   absl::flat_hash_set<std::string> tenant_names;
   for (std::size_t index = 0; index < plan.size(); ++index) {
     if (find_new_peak_rate(resources[index], *plan[index])) {
-      tenant_names.insert(get_tenant_name(resources[index]));
+      tenant_names.insert(resources[index].get_tenant_name());
     }
   }
   std::vector<std::size_t> indexes;
   for (std::size_t index = 0; index < plan.size(); ++index) {
     DeclaredResource& tenant = resources[index];
-    const std::string name = get_tenant_name(tenant);
+    const std::string name = tenant.get_tenant_name();
     if (!tenant_names.contains(name) || !changes_field(*plan[index], "max_peak_rate")) {
       continue;
     }
@@ -401,15 +419,79 @@ void merge_deferred_results(const std::vector<std::size_t>& indexes,
   results.resize(plan.size());
 }
 
-Expected<Output> apply_file(FieldReader& arguments) {
-  const std::string path = arguments.read_required("file", parse_string);
+// Starts a dry run with deletions, and returns its token. Sets is_deleted_last of each network that
+// is still in use.
+Expected<std::string> check_deletions(std::span<const std::unique_ptr<ApiClient>> clients,
+                                      std::vector<UndeclaredResource>& deletions) {
+  std::vector<DeclaredResource> resources;
+  resources.reserve(deletions.size());
+  for (const UndeclaredResource& deletion : deletions) resources.push_back(deletion.resource);
+  BatchSender sender(clients, resources, ApplyMode::deletion_dry_run);
+  ASSIGN_OR_RETURN(const auto results, sender.send_resources());
+  for (std::size_t index = 0; index < deletions.size(); ++index) {
+    deletions[index].is_deleted_last =
+        resources[index].type->noun == "network" && results[index].contains("error");
+  }
+  return sender.get_dry_run_token();
+}
+
+// Returns the tenants of the tunnels that plan creates, and that have an error in results if given.
+std::set<std::string> list_creating_tenants(Resources resources, std::span<const Json* const> plan,
+                                            const std::vector<Json>* results = nullptr) {
+  std::set<std::string> tenants;
+  for (std::size_t index = 0; index < plan.size(); ++index) {
+    if (resources[index].type->noun == "tunnel" && plan[index]->at("action") == "create" &&
+        (results == nullptr || (*results)[index].contains("error"))) {
+      tenants.insert(resources[index].get_tenant_name());
+    }
+  }
+  return tenants;
+}
+
+// A creation can fail after its dry run, because a tenant's checks no capacity, and none reserves
+// any. Creates those of deleted_tunnels that belong to tenants again, and returns a line for each.
+std::string restore_tunnels(std::span<const std::unique_ptr<ApiClient>> clients,
+                            std::vector<DeclaredResource> deleted_tunnels,
+                            const std::set<std::string>& tenants) {
+  std::erase_if(deleted_tunnels, [&](const DeclaredResource& tunnel) {
+    return !tenants.contains(tunnel.get_tenant_name());
+  });
+  const auto results = BatchSender(clients, deleted_tunnels, ApplyMode::change).send_resources();
+  std::vector<std::string> lines;
+  for (std::size_t index = 0; index < deleted_tunnels.size(); ++index) {
+    const Json error = results ? (*results)[index].value("error", Json())
+                               : Json{{"detail", results.error().message}};
+    const std::string& label = deleted_tunnels[index].label;
+    lines.push_back(error.is_null() ? label + " was restored, because a tunnel's creation failed"
+                                    : fmt::format("{} stays deleted: {}", label,
+                                                  error.at("detail").get<std::string>()));
+  }
+  return join_first_lines(lines);
+}
+
+// Each starts with another endpoint.
+Expected<std::vector<std::unique_ptr<ApiClient>>> create_clients(FieldReader& arguments) {
   std::vector<std::unique_ptr<ApiClient>> clients(connection_count);
   ASSIGN_OR_RETURN(ApiClientConfig config, read_client_config(arguments));
   for (auto& client : clients) {
     ASSIGN_OR_RETURN(client, ApiClient::create(config));
     std::rotate(config.endpoints.begin(), config.endpoints.begin() + 1, config.endpoints.end());
   }
-  ASSIGN_OR_RETURN(auto resources, read_declaration_file(path == "-" ? "/dev/stdin" : path));
+  return clients;
+}
+
+// The response to the attempt that made such a change was lost.
+void replace_repeated_results(std::span<const Json* const> plan, std::vector<Json>& results) {
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    if (results[index].value("was_applied", false)) results[index] = *plan[index];
+  }
+}
+
+Expected<Output> apply_file(FieldReader& arguments) {
+  const std::string path = arguments.read_required("file", parse_string);
+  ASSIGN_OR_RETURN(const auto clients, create_clients(arguments));
+  ASSIGN_OR_RETURN(DeclarationFile file, read_declaration_file(path == "-" ? "/dev/stdin" : path));
+  std::vector<DeclaredResource>& resources = file.resources;
   const std::size_t declared_count = resources.size();
 
   ASSIGN_OR_RETURN(auto plan,
@@ -423,6 +505,13 @@ Expected<Output> apply_file(FieldReader& arguments) {
   RETURN_IF_ERROR(check_plan(resources, plan, declared_count));
   refuse_rates_above_limits(resources, plan);
 
+  const bool is_dry_run = arguments.has_field("dry_run");
+  std::vector<UndeclaredResource> deletions;
+  if (arguments.has_field("prune")) {
+    ASSIGN_OR_RETURN(deletions, list_undeclared_resources(*clients.front(), file));
+  }
+  if (!deletions.empty()) RETURN_IF_ERROR(check_plan(resources, plan, declared_count));
+
   std::vector<DeclaredResource> changed_resources;
   std::vector<const Json*> planned_results;
   for (std::size_t index = 0; index < declared_count; ++index) {
@@ -432,18 +521,31 @@ Expected<Output> apply_file(FieldReader& arguments) {
   }
   ASSIGN_OR_RETURN(const auto deferred_indexes,
                    defer_lower_peak_limits(*clients.front(), changed_resources, planned_results));
-  const bool is_dry_run = arguments.has_field("dry_run");
-  ASSIGN_OR_RETURN(
-      auto results,
-      is_dry_run
-          ? check_resources(clients, changed_resources, ApplyMode::dry_run, vteps.removed_addresses)
-          : BatchSender(clients, changed_resources, ApplyMode::change).send_resources());
+  std::vector<Json> results;
+  if (is_dry_run || !deletions.empty()) {
+    ASSIGN_OR_RETURN(const std::string token, check_deletions(clients, deletions));
+    ASSIGN_OR_RETURN(results, check_resources(clients, changed_resources, ApplyMode::dry_run,
+                                              vteps.removed_addresses, token));
+  }
+  std::vector<DeclaredResource> deleted_tunnels;
+  std::vector<std::string> failures;
+  if (!is_dry_run) {
+    // A deleted resource may have a successor, so nothing is deleted if a change would fail.
+    if (!deletions.empty()) RETURN_IF_ERROR(check_plan(changed_resources, results, declared_count));
+    ASSIGN_OR_RETURN(
+        deleted_tunnels,
+        export_undeclared_tunnels(*clients.front(), deletions,
+                                  list_creating_tenants(changed_resources, planned_results)));
+    failures = delete_undeclared_resources(*clients.front(), deletions, /*is_deleted_last=*/false);
+    ASSIGN_OR_RETURN(results,
+                     BatchSender(clients, changed_resources, ApplyMode::change).send_resources());
+  }
+  const std::string restoration_text =
+      restore_tunnels(clients, std::move(deleted_tunnels),
+                      list_creating_tenants(changed_resources, planned_results, &results));
   merge_deferred_results(deferred_indexes, planned_results, results);
   changed_resources.resize(results.size());
-  // The response to the attempt that made such a change was lost.
-  for (std::size_t index = 0; index < results.size(); ++index) {
-    if (results[index].value("was_applied", false)) results[index] = *planned_results[index];
-  }
+  replace_repeated_results(planned_results, results);
   for (std::size_t index = 0; index < declared_count; ++index) {
     if (!plan[index].contains("error")) continue;
     changed_resources.push_back(resources[index]);
@@ -451,12 +553,19 @@ Expected<Output> apply_file(FieldReader& arguments) {
   }
   if (is_dry_run) RETURN_IF_ERROR(check_plan(changed_resources, results, declared_count));
   print_missing_secrets(changed_resources, results);
-  if (const auto failures = list_failures(changed_resources, results); !failures.empty()) {
+  std::ranges::move(list_failures(changed_resources, results), std::back_inserter(failures));
+  if (!is_dry_run) {
+    std::ranges::move(
+        delete_undeclared_resources(*clients.front(), deletions, /*is_deleted_last=*/true),
+        std::back_inserter(failures));
+  }
+  if (!failures.empty()) {
     return make_error(ErrorCode::failed_precondition,
                       "{} of {} changes failed, and the others were applied:\n  {}",
-                      failures.size(), results.size(), trim_whitespace(join_first_lines(failures)));
+                      failures.size(), results.size() + deletions.size(),
+                      trim_whitespace(join_first_lines(failures) + restoration_text));
   }
-  return describe_changes(changed_resources, results, declared_count, is_dry_run);
+  return describe_changes(changed_resources, results, deletions, declared_count, is_dry_run);
 }
 
 // apply refuses a gateway_certificate whose key is neither in the file nor in the cluster.
@@ -472,11 +581,22 @@ void omit_certificates_without_keys(Json& tenants) {
   fmt::print(stderr, "{}", join_first_lines(lines));
 }
 
-Expected<Output> export_configuration(FieldReader& arguments) {
-  std::string query = fmt::format("?secrets={}", arguments.has_field("secrets"));
-  if (const auto tenant = arguments.read_optional("tenant", parse_utf8)) {
-    query += "&tenant=" + encode_url_component(*tenant);
+void print_omitted_ppks(const Json& tunnels) {
+  std::vector<std::string> lines;
+  for (const Json& tunnel : tunnels) {
+    lines.push_back(fmt::format(
+        "warning: the export omits the ppk of tunnel {}/{}, so a tunnel that is created from it "
+        "has none; `--secrets` includes it",
+        tunnel.at("tenant").get<std::string>(), tunnel.at("name").get<std::string>()));
   }
+  fmt::print(stderr, "{}", join_first_lines(lines));
+}
+
+Expected<Output> export_configuration(FieldReader& arguments) {
+  const auto tenant = arguments.read_optional("tenant", parse_utf8);
+  const std::string tenant_filter = tenant ? "&tenant=" + encode_url_component(*tenant) : "";
+  const bool includes_secrets = arguments.has_field("secrets");
+  const std::string query = fmt::format("?secrets={}{}", includes_secrets, tenant_filter);
   ASSIGN_OR_RETURN(const auto client, create_api_client(arguments));
   Output output;
   for (const ResourceType& type : get_resource_types()) {
@@ -486,6 +606,13 @@ Expected<Output> export_configuration(FieldReader& arguments) {
                      client->list_resources(fmt::format("/v1/export/{}{}", name, query)));
   }
   omit_certificates_without_keys(output.json["tenants"]);
+  if (!includes_secrets) {
+    ASSIGN_OR_RETURN(const Json tunnels,
+                     client->list_resources(
+                         fmt::format("/v1{}/tunnels?has_ppk=true&fields=tenant,name",
+                                     tenant ? "/tenants/" + encode_url_component(*tenant) : "")));
+    print_omitted_ppks(tunnels);
+  }
   if (read_output_format(arguments) == OutputFormat::text) {
     ASSIGN_OR_RETURN(output.text, format_declarations(output.json));
   }
@@ -501,9 +628,12 @@ CommandGroup make_apply_command() {
                        .arity = Arity::required,
                        .short_name = "-f"};
   const Parameter dry_run{"--dry-run", "", "Show the changes without making them", Arity::flag};
+  const Parameter prune{"--prune", "",
+                        "Also delete what the file's lists omit, in the tenants that it mentions",
+                        Arity::flag};
   return make_top_level_command({"apply",
                                  "Create and update resources to match a file",
-                                 {file, dry_run},
+                                 {file, dry_run, prune},
                                  apply_file,
                                  "-f acme.yaml --dry-run"});
 }

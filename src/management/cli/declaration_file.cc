@@ -79,25 +79,26 @@ Expected<void> append_resources(const ResourceType& type, Json items,
 
 }  // namespace
 
-Expected<std::vector<DeclaredResource>> read_declaration_file(const std::filesystem::path& path) {
+Expected<DeclarationFile> read_declaration_file(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(const std::string text, read_binary_file(path, max_file_size));
   // YAML 1.1 includes JSON, except for surrogate pairs and a few unescaped characters.
   const auto parse_document =
       equals_ignoring_case(path.extension().string(), ".json") || Json::accept(text)
           ? parse_json_document
-          : parse_yaml_document;
+          : parse_yaml_sections;
   ASSIGN_OR_RETURN(Json document, parse_document(text, max_file_size));
-  std::vector<DeclaredResource> resources;
+  DeclarationFile file;
   std::vector<std::string> collection_names;
   for (const ResourceType& type : get_resource_types()) {
     if (!type.is_declarative) continue;
     const std::string& name = collection_names.emplace_back(type.get_collection_name());
     if (!document.contains(name)) continue;
+    (document[name].is_null() ? file.null_types : file.listed_types).push_back(&type);
     RETURN_IF_ERROR(
-        append_resources(type, std::move(document[name]), path.parent_path(), resources));
+        append_resources(type, std::move(document[name]), path.parent_path(), file.resources));
     document.erase(name);
   }
-  if (document.is_object() && document.empty()) return resources;
+  if (document.is_object() && document.empty()) return file;
   return make_error(ErrorCode::invalid_argument, "expected lists named {}, got {}",
                     fmt::join(collection_names, ", "),
                     document.is_object() ? quote_text(document.begin().key())

@@ -14,8 +14,9 @@ int main(int argc, char** argv) {
   }
   std::vector<CommandGroup> groups = make_resource_commands();
   groups.insert(groups.begin(), {make_cluster_commands(), make_serve_commands()});
-  groups.insert(groups.end(), {make_apply_command(), make_export_command(), make_audit_commands(),
-                               make_usage_command(), make_node_commands(), make_frontend_commands(),
-                               make_store_commands(), make_credentials_commands()});
+  groups.insert(groups.end(),
+                {make_apply_command(), make_export_command(), make_audit_commands(),
+                 make_usage_command(), make_log_command(), make_node_commands(),
+                 make_frontend_commands(), make_store_commands(), make_credentials_commands()});
   return run_command_line(std::move(groups), get_connection_parameters(), argc, argv);
 }

@@ -59,6 +59,18 @@ Output make_item_output(const ResourceType& type, const Json& item) {
   return {item, format_fields(item, get_columns(type))};
 }
 
+// The text has only the resource's name and fields.
+Output make_short_output(const ResourceType& type, const Json& item,
+                         const std::vector<std::string>& fields) {
+  if (item.is_null() || fields.empty()) return make_item_output(type, item);
+  std::vector<std::string> names;
+  for (const FieldSpec& spec : type.get_name_specs()) names.push_back(spec.name);
+  names.insert(names.end(), fields.begin(), fields.end());
+  Json selection;
+  for (const std::string& name : names) selection[name] = item.value(name, Json());
+  return {item, format_fields(selection, names)};
+}
+
 Expected<Output> create_resource(const ResourceType& type, FieldReader& arguments) {
   const TypedName resource = read_name(type, arguments);
   Json body = read_field_arguments(arguments, type.get_setting_specs());
@@ -66,7 +78,7 @@ Expected<Output> create_resource(const ResourceType& type, FieldReader& argument
   ASSIGN_OR_RETURN(const auto client, create_api_client(arguments));
   ASSIGN_OR_RETURN(const Json item,
                    client->post_resource(get_collection_path(type, resource.tenant), body));
-  return make_item_output(type, item);
+  return make_short_output(type, item, type.creation_fields);
 }
 
 Expected<Output> list_resources(const ResourceType& type, FieldReader& arguments) {
@@ -126,6 +138,12 @@ Expected<Output> run_action(const ResourceType& type, const ResourceAction& acti
   if (result.contains("content")) return Output{result, result.at("content")};
   if (result.contains("checks")) return Output{result, format_diagnosis(result)};
   if (result.contains("events")) return Output{result, format_events(result, type.noun)};
+  if (result.contains("learned")) return Output{result, format_tunnel_routes(result)};
+  if (result.contains("has_more_routes")) return Output{result, format_network_routes(result)};
+  if (action.name == "move") return make_short_output(type, result, {"state", "node"});
+  if (action.name == "reset" && !result.is_null()) {
+    return Output{result, "The gateway is ending the tunnel's SAs.\n"};
+  }
   return make_item_output(type, result);
 }
 

@@ -10,6 +10,7 @@
 #include "control_plane/store_admin/record_rewrite.h"
 #include "control_plane/store_admin/repair_generation.h"
 #include "management/cli/connection.h"
+#include "management/cli/generation_reports.h"
 #include "management/cli/text_output.h"
 #include "management/local_cluster/local_cluster.h"
 #include "shared/common/text.h"
@@ -36,7 +37,8 @@ Expected<StoreAccess> open_store(FieldReader& arguments) {
   }
   ASSIGN_OR_RETURN(FieldReader file, FieldReader::load_yaml_file(*path));
   ASSIGN_OR_RETURN(const ControllerConfig config, read_controller_config(file));
-  return StoreAccess{config, StoreClient(config.store_tls), cluster};
+  const auto fetch_reports = [member = config.member] { return fetch_generation_reports(member); };
+  return StoreAccess{config, StoreClient(config.store_tls, fetch_reports), cluster};
 }
 
 Json describe_member(const StoreMemberReport& report) {

@@ -76,6 +76,13 @@ Json split_into_lines(const Json& value) {
                             '\n'));
 }
 
+// A table would show only the first AS numbers of a list.
+void join_as_path(Json& route) {
+  if (!route.at("as_path").is_array()) return;
+  route["as_path"] =
+      fmt::to_string(fmt::join(route.at("as_path").get<std::vector<std::uint32_t>>(), " "));
+}
+
 }  // namespace
 
 std::string format_value(std::string_view name, const Json& value) {
@@ -150,6 +157,46 @@ std::string format_diagnosis(const Json& result) {
     return text + fmt::format("\nThese legs may be at fault: {}.\n", fmt::join(unknown_legs, ", "));
   }
   return text + fmt::format("\nThe first leg that fails is {}.\n", result.value("failed_leg", ""));
+}
+
+std::string format_tunnel_routes(const Json& result) {
+  std::string text = result.at("bgp_state").is_null()
+                         ? "The tunnel has no BGP.\n"
+                         : fmt::format("BGP state: {}\n", format_value("", result.at("bgp_state")));
+  if (!result.at("remote_prefixes").empty()) {
+    text += fmt::format("Static routes: {}\n", format_value("", result.at("remote_prefixes")));
+  }
+  if (result.at("bgp_state").is_null()) return text;
+  const auto add_table = [&](std::string_view title, const Json& routes, const Row& columns) {
+    text += fmt::format("\n{}:{}", title,
+                        routes.empty() ? " none\n" : "\n" + format_table(routes, columns));
+  };
+  Json learned = result.at("learned");
+  for (Json& route : learned) {
+    join_as_path(route);
+    route["status"] = fmt::format("{}{}", route.value("is_selected", false) ? "in use" : "backup",
+                                  route.value("is_stale", false) ? " (stale)" : "");
+  }
+  add_table("Learned", learned, {"prefix", "status", "med", "as_path"});
+  if (result.value("is_over_quota", false)) text += "Routes beyond bgp_max_prefixes are ignored.\n";
+  add_table("Advertised", result.at("advertised"), {"prefix"});
+  if (!result.at("rejected").empty())
+    add_table("Rejected", result.at("rejected"), {"prefix", "reason"});
+  if (result.value("has_more_rejected", false)) text += "More routes were rejected.\n";
+  return text;
+}
+
+std::string format_network_routes(const Json& result) {
+  Json routes = result.at("routes");
+  for (Json& route : routes) {
+    join_as_path(route);
+    route["next_hop"] =
+        format_value("", route.at(route.at("vtep").is_null() ? "tunnels" : "vtep")) +
+        (route.value("is_withdrawn", false) ? " (down)" : "");
+  }
+  return format_table(routes, {"prefix", "source", "next_hop", "med", "as_path"}) +
+         (result.value("has_more_routes", false) ? "More routes exist: select some with --prefix.\n"
+                                                 : "");
 }
 
 }  // namespace ipsecgw::cli

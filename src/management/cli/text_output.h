@@ -25,4 +25,8 @@ namespace ipsecgw::cli {
 // result is that of `tunnel diagnose`.
 [[nodiscard]] std::string format_diagnosis(const nlohmann::json& result);
 
+// Each takes the result of the action `routes`.
+[[nodiscard]] std::string format_tunnel_routes(const nlohmann::json& result);
+[[nodiscard]] std::string format_network_routes(const nlohmann::json& result);
+
 }  // namespace ipsecgw::cli

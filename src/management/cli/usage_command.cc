@@ -1,4 +1,5 @@
 // `ipsecgw usage`.
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -12,13 +13,20 @@
 namespace ipsecgw::cli {
 namespace {
 
-// No value needs quotes: each is a resource name, an ID, a time, a number or a Boolean.
+// A RADIUS server's user may have any printable name. A spreadsheet would run one that starts like
+// a formula.
+std::string format_csv_text(std::string text) {
+  if (text.find_first_of("=+-@") == 0) text.insert(0, "'");
+  if (text.find_first_of(",;\"") == std::string::npos) return text;
+  return '"' + absl::StrReplaceAll(text, {{"\"", "\"\""}}) + '"';
+}
+
 std::string format_csv(const Json& records, const std::vector<std::string>& columns) {
   std::string text = fmt::format("{}\n", fmt::join(columns, ","));
   for (const Json& record : records) {
     for (const std::string& column : columns) {
       const Json& value = record.at(column);
-      if (!value.is_null()) text += value.is_string() ? value.get<std::string>() : value.dump();
+      if (!value.is_null()) text += value.is_string() ? format_csv_text(value) : value.dump();
       text += &column == &columns.back() ? '\n' : ',';
     }
   }

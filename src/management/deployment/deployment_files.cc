@@ -112,8 +112,13 @@ Expected<PlannedFile> plan_file(const ClusterLayout& cluster, const Inventory& i
   if (role == ProcessRole::frontend) {
     set_edge_fields(machine.frontend_group.value(), machine.address, file);
   }
-  if (role == ProcessRole::frontend || role == ProcessRole::node)
+  if (role == ProcessRole::frontend || role == ProcessRole::node) {
     file["data_path"] = default_data_path;
+    if (machine.overrides_by_role.contains(ProcessRole::frontend) &&
+        machine.overrides_by_role.contains(ProcessRole::node)) {
+      file["shares_interfaces"] = true;
+    }
+  }
   for (const OrderedJson& fields : machine.overrides_by_role.at(role)) file.merge_patch(fields);
   if (role == ProcessRole::controller) set_failure_domain_size(cluster, file);
   ASSIGN_OR_RETURN(plan.text, format_yaml_document(file).map(prepend_checksum));

@@ -55,6 +55,8 @@ void read_process_options(FieldReader& reader, LocalClusterOptions& options) {
     reader.reject_field("zones", "conflicts with machines");
   read_option(reader, "node_start_delay", parse_duration, options.node_start_delay);
   if (reader.has_field("max_nodes")) options.settings.read_field(reader, "min_nodes", "nodes");
+  if (reader.has_field("max_frontends"))
+    options.settings.read_field(reader, "min_frontends", "frontends");
   options.settings.read_fields(reader);
 
   const Expected<PoolOptions> pool = parse_pool_options(options.settings);
@@ -62,6 +64,11 @@ void read_process_options(FieldReader& reader, LocalClusterOptions& options) {
   if (pool->max_node_count > 0 && pool->max_node_count < options.node_count) {
     reader.reject_field("max_nodes", fmt::format("{} is below the {} initial nodes",
                                                  pool->max_node_count, options.node_count));
+  }
+  if (pool->max_frontend_count > 0 && pool->max_frontend_count < options.frontend_count) {
+    reader.reject_field("max_frontends",
+                        fmt::format("{} is below the {} initial front ends",
+                                    pool->max_frontend_count, options.frontend_count));
   }
 }
 
@@ -80,6 +87,8 @@ void read_edge_options(FieldReader& reader, LocalClusterOptions& options) {
   }
   if (!options.uses_direct_path() || options.uses_dpdk()) {
     reader.reject_field("frontend_placement", "nodes needs --data-path direct");
+  } else if (options.get_pool_options().max_frontend_count > 0) {
+    reader.reject_field("max_frontends", "needs --frontend-placement separate");
   } else if (options.frontend_count > machine_count) {
     reader.reject_field("frontends", fmt::format("{} exceeds the {} machines of the nodes",
                                                  options.frontend_count, machine_count));

@@ -50,7 +50,7 @@ struct LocalClusterOptions {
 };
 
 // Each replaces the options that reader has: those up to settings, or the addresses and the edge.
-// With max_nodes, min_nodes defaults to a "nodes" field of reader.
+// With max_nodes, min_nodes defaults to a "nodes" field of reader, and likewise for front ends.
 void read_process_options(FieldReader& reader, LocalClusterOptions& options);
 void read_edge_options(FieldReader& reader, LocalClusterOptions& options);
 

@@ -2,6 +2,8 @@
 
 #include <sched.h>
 
+#include <algorithm>
+
 namespace ipsecgw {
 namespace {
 
@@ -13,6 +15,9 @@ constexpr std::size_t total_share = 32;
 constexpr std::size_t relay_edge_share = 13;
 constexpr std::size_t direct_edge_share = 9;  // Nodes send for themselves.
 constexpr std::size_t control_plane_share = 6;
+// Each controller after the third takes its share from the others, in proportion to theirs.
+constexpr std::size_t share_per_controller = 2;
+constexpr std::size_t max_control_plane_share = 12;
 
 CoreIndexes list_thread_cores() {
   cpu_set_t mask{};
@@ -60,8 +65,12 @@ CorePartition partition_cores(const LocalClusterOptions& options, const CoreInde
     std::advance(next_core, cores.size() * share / total_share);
     return CoreIndexes(first_core, next_core);
   };
-  return {.edge = take_cores(options.uses_direct_path() ? direct_edge_share : relay_edge_share),
-          .control_plane = take_cores(control_plane_share),
+  const std::size_t controllers_share = std::clamp(share_per_controller * options.controller_count,
+                                                   control_plane_share, max_control_plane_share);
+  const std::size_t edge_share = options.uses_direct_path() ? direct_edge_share : relay_edge_share;
+  return {.edge = take_cores(edge_share * (total_share - controllers_share) /
+                             (total_share - control_plane_share)),
+          .control_plane = take_cores(controllers_share),
           .nodes = CoreIndexes(next_core, cores.end())};
 }
 

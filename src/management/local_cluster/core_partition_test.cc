@@ -25,6 +25,15 @@ TEST(CorePartitionTest, GivesEachRoleOfALargePoolItsOwnCores) {
   EXPECT_THAT(partition.get_role_cores(ProcessRole::node), ElementsAre(18, 20, 22, 24, 26, 28, 30));
 }
 
+TEST(CorePartitionTest, GivesMoreControllersMoreCores) {
+  LocalClusterOptions options{.node_count = 100};
+  options.controller_count = 6;
+  const CorePartition partition = partition_cores(options, make_even_cores(32));
+  EXPECT_EQ(partition.control_plane.size(), 12);
+  EXPECT_EQ(partition.edge.size(), 10);
+  EXPECT_EQ(partition.nodes.size(), 10);
+}
+
 TEST(CorePartitionTest, RestrictsNoSmallPoolSmallMachineOrElasticPool) {
   EXPECT_THAT(partition_cores({.node_count = 99}, make_even_cores(32)).nodes, IsEmpty());
   LocalClusterOptions options{.node_count = 100};

@@ -10,6 +10,9 @@
 namespace ipsecgw {
 namespace {
 
+// Senders copy each frame into a ring under its lock, so one ring takes under a million a second.
+constexpr std::uint64_t steering_thread_count = 6;
+
 // The kernel's ring of frame_count frames stands in for a card's, and covers the time in which the
 // process has no core.
 nlohmann::ordered_json make_port(int index, const std::string& interface_name,
@@ -56,7 +59,8 @@ void set_dpdk_fields(const Manifest& manifest, const ProcessRecord& process,
              make_port(1, "edge0", queue_count, 1024)};
   } else if (process.role == ProcessRole::frontend) {
     const auto [link, interface_name] = get_frontend_links(manifest, process);
-    ports.push_back(make_port(0, interface_name, /*queue_count=*/1, 32'768));
+    ports.push_back(make_port(0, interface_name, steering_thread_count, 12'288));
+    file["steering_threads"] = steering_thread_count;
     ports[0]["redirect_link"] = link;
   } else {
     return;

@@ -64,10 +64,14 @@ Expected<FileDescriptor> lock_running_cluster(const fs::path& directory, Duratio
   }
 }
 
-// Returns the node, and the front end that starts and stops with it, if any.
+// Returns the named process, and for a node the front end that starts and stops with it, if any.
 Expected<std::vector<ProcessRecord*>> find_scaled_processes(Manifest& manifest,
                                                             std::string_view name) {
   ASSIGN_OR_RETURN(ProcessRecord* const node, manifest.find_process(name));
+  if (node->role == ProcessRole::frontend &&
+      manifest.options.get_pool_options().max_frontend_count > 0) {
+    return std::vector{node};
+  }
   if (node->role != ProcessRole::node)
     return make_error(ErrorCode::invalid_argument, "{} is not a data node", name);
   if (!manifest.options.has_frontend_per_node()) return std::vector{node};
@@ -161,11 +165,12 @@ Expected<void> launch_missing_processes(const fs::path& directory, Manifest& man
   for (ProcessRecord& process : manifest.processes) {
     if (process.is_running()) continue;
     // A node that the autoscaler had added returns too, because its tunnels need the capacity.
+    const LocalClusterOptions& options = manifest.options;
     const bool is_scaled =
-        process.role == ProcessRole::node ||
-        (process.role == ProcessRole::frontend && manifest.options.has_frontend_per_node());
-    if (is_scaled && process.number > manifest.options.node_count && process.identity.pid == 0)
-      continue;
+        process.role == ProcessRole::node || process.role == ProcessRole::frontend;
+    const std::uint32_t initial_count =
+        process.role == ProcessRole::node ? options.node_count : options.frontend_count;
+    if (is_scaled && process.number > initial_count && process.identity.pid == 0) continue;
     // Starting nodes would compete with this for the kernel's lock of network interfaces.
     RETURN_IF_ERROR(prepare_machine(manifest, process));
     missing_processes.push_back(&process);

@@ -87,7 +87,9 @@ Expected<void> Manifest::apply_options(const LocalClusterOptions& new_options) {
        {std::pair{ProcessRole::store, store_member_count},
         {ProcessRole::controller, options.controller_count},
         {ProcessRole::frontend,
-         options.has_frontend_per_node() ? node_count : options.frontend_count},
+         options.has_frontend_per_node()
+             ? node_count
+             : std::max(options.frontend_count, options.get_pool_options().max_frontend_count)},
         {ProcessRole::node, node_count}}) {
     for (std::uint32_t number = 1; number <= count; ++number) {
       ProcessRecord& process = new_processes.emplace_back(ProcessRecord{role, number});

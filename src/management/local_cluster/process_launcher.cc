@@ -20,6 +20,9 @@ void add_provisioner(const std::filesystem::path& directory, const Manifest& man
     file["provisioner"][action + "_command"] = std::vector<std::string>{
         manifest.executable, "cluster", action + "-node", "--state-dir", directory};
   }
+  if (manifest.options.get_pool_options().max_frontend_count > 0) {
+    file["pool"]["first_frontend_number"] = 1;
+  }
   set_failure_domain_size(manifest.get_cluster_layout(), file);
 }
 

@@ -35,13 +35,6 @@ Expected<void> check_process(const std::filesystem::path& directory, const Proce
                     process.get_name(), log_path.string(), last_line);
 }
 
-Expected<StoreClient> create_store_client(const LocalCluster& cluster) {
-  ASSIGN_OR_RETURN(FieldReader file,
-                   FieldReader::load_yaml_file(cluster.get_config_path("store-1")));
-  ASSIGN_OR_RETURN(const StoreConfig config, read_store_config(file));
-  return StoreClient(config.tls.credentials);
-}
-
 // Requires every member to vote. Fails with failed_precondition if waiting would not help.
 Expected<void> check_store_members(StoreClient& client, const Manifest& manifest) {
   Expected<void> status;
@@ -108,6 +101,13 @@ Expected<void> check_edge_sockets(const Manifest& manifest,
 
 }  // namespace
 
+Expected<StoreClient> create_store_client(const LocalCluster& cluster) {
+  ASSIGN_OR_RETURN(FieldReader file,
+                   FieldReader::load_yaml_file(cluster.get_config_path("store-1")));
+  ASSIGN_OR_RETURN(const StoreConfig config, read_store_config(file));
+  return StoreClient(config.tls.credentials);
+}
+
 Expected<void> wait_until_ready(const LocalCluster& cluster, const Manifest& manifest) {
   // Each controller has its own view of who reports, and the next command may ask any of them.
   ASSIGN_OR_RETURN(ApiClientConfig config, cluster.get_api_config());
@@ -131,6 +131,9 @@ Expected<void> wait_until_ready(const LocalCluster& cluster, const Manifest& man
     // After scale_in_delay, the autoscaler may have stopped some of the initial nodes.
     if (pool.max_node_count > 0 && Clock::now() - start_time > pool.scale_in_delay) {
       options.node_count = std::min<std::uint32_t>(options.node_count, pool.min_node_count);
+      if (pool.max_frontend_count > 0) {
+        options.frontend_count = std::min(options.frontend_count, pool.min_frontend_count);
+      }
     }
     for (const ProcessRecord& process : manifest.processes) {
       RETURN_IF_ERROR(check_process(cluster.get_state_directory(), process));

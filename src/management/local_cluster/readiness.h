@@ -4,6 +4,10 @@
 
 namespace ipsecgw {
 
+class StoreClient;
+
+[[nodiscard]] Expected<StoreClient> create_store_client(const LocalCluster& cluster);
+
 // Returns when every process of manifest has joined cluster and can carry packets. Fails as soon as
 // one has exited, with the end of its log, or after a minute, with what is missing.
 [[nodiscard]] Expected<void> wait_until_ready(const LocalCluster& cluster,

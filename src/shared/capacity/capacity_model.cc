@@ -32,6 +32,23 @@ CapacityModel::CapacityModel(const proto::CostModel& cost_model) {
                              cost.nanoseconds_per_byte() * scale};
   }
   compute_surcharges();
+  if (cost_model.link_bits_per_second() > 0) {
+    const double byte_cost = 8 / (cost_model.link_bits_per_second() * committable_share);
+    link_cost_ = {byte_cost * max_link_overhead_size, byte_cost};
+  }
+}
+
+CapacityModel CapacityModel::divide_link(std::size_t thread_count) const {
+  CapacityModel model = *this;
+  model.link_cost_.per_packet *= static_cast<double>(thread_count);
+  model.link_cost_.per_byte *= static_cast<double>(thread_count);
+  return model;
+}
+
+CapacityModel CapacityModel::get_link() const {
+  CapacityModel model;
+  model.link_cost_ = link_cost_;
+  return model;
 }
 
 // Cipher numbers ascend with their tiers.
@@ -68,6 +85,10 @@ double CapacityModel::get_utilization(std::uint64_t bits_per_second,
                                       std::uint64_t packets_per_second) const {
   const TrafficRate rate{static_cast<double>(bits_per_second),
                          static_cast<double>(packets_per_second)};
+  return std::max(get_thread_utilization(rate), get_link_utilization(rate));
+}
+
+double CapacityModel::get_thread_utilization(const TrafficRate& rate) const {
   double utilization = get_limit_utilization(rate);
   for (std::size_t number = 0; number < costs_.size(); ++number) {
     if (get_cipher_tier(static_cast<proto::EspCipher>(number)) != 0) break;
@@ -81,7 +102,8 @@ double CapacityModel::get_measured_utilization(const TrafficRate& inbound,
                                                proto::EspCipher cipher) const {
   const PacketCost cost = get_packet_cost(cipher);
   return std::max({cost.get_utilization(inbound) + cost.get_utilization(outbound),
-                   get_limit_utilization(inbound), get_limit_utilization(outbound)});
+                   get_measured_link_utilization(inbound, outbound), get_limit_utilization(inbound),
+                   get_limit_utilization(outbound)});
 }
 
 PacketCost CapacityModel::get_packet_cost(proto::EspCipher cipher) const {

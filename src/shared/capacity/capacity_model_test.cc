@@ -48,6 +48,18 @@ TEST(CapacityModelTest, OverrideIsDividedBetweenWorkers) {
       model.get_measured_utilization({100, 1}, {3000, 1}, proto::ESP_CIPHER_AES_128_GCM), 3);
 }
 
+TEST(CapacityModelTest, ThreadAndLinkAreSeparateBudgets) {
+  proto::CostModel costs;
+  costs.set_cpu_share(1);
+  add_cost(costs, proto::ESP_CIPHER_AES_128_GCM, 2000, 0);
+  costs.set_link_bits_per_second(1e9);
+  const CapacityModel model(costs);
+  // 100,000 packets/s take 40% of the thread, and their headers 16.16% of the link.
+  EXPECT_NEAR(model.get_utilization(100'000'000, 100'000) * committable_share, 0.4, 1e-9);
+  EXPECT_NEAR(model.get_utilization(500'000'000, 100'000) * committable_share, 0.6616, 1e-9);
+  EXPECT_NEAR(model.divide_link(4).get_max_rate().bits_per_second, 250e6 * committable_share, 1);
+}
+
 TEST(CapacityModelTest, FrontendWithoutCapacityIsUnlimited) {
   EXPECT_EQ(CapacityModel::from_frontend({}).get_utilization(1'000'000'000, 1'000'000), 0);
 }

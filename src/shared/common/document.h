@@ -24,6 +24,9 @@ inline constexpr std::size_t max_document_depth = 32;
 // may expand to at most max_size further bytes. text is UTF-8, or UTF-16 with a byte order mark.
 [[nodiscard]] Expected<nlohmann::json> parse_yaml_document(
     std::string_view text, std::size_t max_size = max_document_size);
+// The same, but a top-level key without a value gets null, so that it differs from `[]`.
+[[nodiscard]] Expected<nlohmann::json> parse_yaml_sections(std::string_view text,
+                                                           std::size_t max_size);
 // The error names path.
 [[nodiscard]] Expected<nlohmann::json> load_yaml_document(const std::filesystem::path& path);
 

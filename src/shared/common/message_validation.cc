@@ -33,10 +33,10 @@ void append_nested_messages(const Message& message, const FieldDescriptor* field
 
 bool has_valid_addresses(const Message& message) {
   std::vector<const Message*> messages{&message};
+  std::vector<const FieldDescriptor*> fields;  // ListFields() clears it.
   while (!messages.empty()) {
     const Message& current = *messages.back();
     messages.pop_back();
-    std::vector<const FieldDescriptor*> fields;
     current.GetReflection()->ListFields(current, &fields);
     for (const FieldDescriptor* field : fields) {
       if (!is_valid_field(current, field)) return false;

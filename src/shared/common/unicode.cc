@@ -52,6 +52,7 @@ std::optional<std::string> fold_text(std::string_view text) {
 }
 
 std::string replace_invisible_characters(std::string_view text) {
+  if (std::ranges::all_of(text, absl::ascii_isascii)) return std::string(text);
   std::string visible_text;
   const auto* bytes = reinterpret_cast<const std::uint8_t*>(text.data());
   const auto size = static_cast<std::int32_t>(text.size());

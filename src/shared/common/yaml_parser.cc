@@ -128,8 +128,8 @@ class SourceLines {
 // Builds a value from libyaml's events.
 class ValueBuilder {
  public:
-  ValueBuilder(const SourceLines& source, std::size_t max_copied_size)
-      : source_(source), max_copied_size_(max_copied_size) {}
+  ValueBuilder(const SourceLines& source, std::size_t max_copied_size, bool has_null_sections)
+      : source_(source), max_copied_size_(max_copied_size), has_null_sections_(has_null_sections) {}
 
   [[nodiscard]] Json take_root() { return std::move(root_); }
 
@@ -215,7 +215,7 @@ class ValueBuilder {
                           "that contains ',' or starts with punctuation",
                           event.start_mark.column + 1);
       }
-      node.value = Json::array();
+      node.value = has_null_sections_ && collections_.size() == 1 ? Json() : Json::array();
     } else if (scalar.tag == nullptr &&
                (text == "~" || text == "null" || text == "Null" || text == "NULL")) {
       node.value = nullptr;
@@ -306,15 +306,14 @@ class ValueBuilder {
 
   const SourceLines& source_;
   std::size_t max_copied_size_;
+  bool has_null_sections_;  // Whether a top-level key without a value gets null.
   Json root_;
   std::vector<Collection> collections_;  // Those that are open, outermost first.
   absl::flat_hash_map<std::string, Node> anchored_nodes_;
   std::size_t copied_size_ = 0;
 };
 
-}  // namespace
-
-Expected<Json> parse_yaml_document(std::string_view text, std::size_t max_size) {
+Expected<Json> parse_yaml(std::string_view text, std::size_t max_size, bool has_null_sections) {
   RETURN_IF_ERROR(check_document_size(text.size(), max_size));
   ASSIGN_OR_RETURN(const std::string source, decode_source(std::string(text)));
   const SourceLines lines(source);
@@ -325,7 +324,7 @@ Expected<Json> parse_yaml_document(std::string_view text, std::size_t max_size) 
   const absl::Cleanup parser_deleter = [&] { yaml_parser_delete(&parser); };
   yaml_parser_set_input_string(&parser, reinterpret_cast<const yaml_char_t*>(source.data()),
                                source.size());
-  ValueBuilder builder(lines, max_size);
+  ValueBuilder builder(lines, max_size, has_null_sections);
   while (true) {
     yaml_event_t event;
     if (yaml_parser_parse(&parser, &event) != 1) return lines.describe_error(parser);
@@ -333,6 +332,16 @@ Expected<Json> parse_yaml_document(std::string_view text, std::size_t max_size) 
     if (event.type == YAML_STREAM_END_EVENT) return builder.take_root();
     RETURN_IF_ERROR(builder.handle_event(event));
   }
+}
+
+}  // namespace
+
+Expected<Json> parse_yaml_document(std::string_view text, std::size_t max_size) {
+  return parse_yaml(text, max_size, /*has_null_sections=*/false);
+}
+
+Expected<Json> parse_yaml_sections(std::string_view text, std::size_t max_size) {
+  return parse_yaml(text, max_size, /*has_null_sections=*/true);
 }
 
 Expected<Json> load_yaml_document(const std::filesystem::path& path) {

@@ -38,6 +38,11 @@ Implementation fetch_implementation(std::string name) {
 
 // Fetching an algorithm by name takes a global lock, so each is fetched once.
 const Implementation& get_implementation(HashAlgorithm algorithm) {
+  // It is fetched separately, because a provider may lack it.
+  if (algorithm == HashAlgorithm::md5) {
+    static const Implementation md5 = fetch_implementation("MD5");
+    return md5;
+  }
   static const std::array implementations{
       fetch_implementation("SHA1"), fetch_implementation("SHA256"), fetch_implementation("SHA384"),
       fetch_implementation("SHA512")};

@@ -7,7 +7,8 @@
 
 namespace ipsecgw::crypto {
 
-enum class HashAlgorithm : std::uint8_t { sha1, sha256, sha384, sha512 };
+// MD5 is only for RADIUS.
+enum class HashAlgorithm : std::uint8_t { sha1, sha256, sha384, sha512, md5 };
 
 [[nodiscard]] std::size_t get_digest_size(HashAlgorithm algorithm);
 

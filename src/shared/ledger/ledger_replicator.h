@@ -85,10 +85,10 @@ class LedgerReplicator {
   // Exempts the next round from min_round_interval, for a change that a paused tunnel waits for.
   void expedite_round() { next_round_time_ = {}; }
   // Packets wait this long before the worker reads them. Rounds are then up to four times rarer,
-  // which adds little to that delay and leaves more CPU time for the backlog.
+  // which adds as much again on average, and leaves more CPU time for the backlog.
   void set_input_delay(Duration delay) {
     round_interval_ =
-        std::clamp(delay / 2, options_.min_round_interval, 4 * options_.min_round_interval);
+        std::clamp(2 * delay, options_.min_round_interval, 4 * options_.min_round_interval);
   }
 
   // Sends the rounds, resends and heartbeats that are due, and flushes the channel. Call it after

@@ -67,7 +67,9 @@
   X(ledger_backlog_full)                \
   X(owner_failed)                       \
   X(vni_mismatch)                       \
-  X(no_frontend)
+  X(no_frontend)                        \
+  X(no_source_route)                    \
+  X(host_rate_limit)
 
 namespace ipsecgw {
 

@@ -41,6 +41,12 @@ class PrefixTable {
     if (--level->prefix_count == 0) levels_.erase(level);
   }
 
+  void clear() {
+    inline_entries_.clear();
+    levels_.clear();
+    buckets_.clear();
+  }
+
   // Returns null if there is no match. The result is valid until the next change.
   [[nodiscard]] const Value* find_longest_match(const IpAddress& address) const {
     const Entry* entry = find_longest_entry(address);

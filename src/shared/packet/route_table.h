@@ -19,6 +19,7 @@ struct NextHop {
 struct RouteTarget {
   NextHop next_hop;
   absl::InlinedVector<TunnelIndex, 2> tunnel_indexes;
+  bool is_shared = false;  // As in proto::RouteEntry.
 
   [[nodiscard]] bool is_empty() const { return *this == RouteTarget{}; }
   bool operator==(const RouteTarget&) const = default;

@@ -5,11 +5,7 @@
 namespace ipsecgw {
 namespace {
 
-constexpr std::uint8_t tcp_end_of_options = 0;
-constexpr std::uint8_t tcp_no_operation_option = 1;
-constexpr std::uint8_t mss_option = 2;
 constexpr std::size_t option_header_size = 2;
-constexpr std::size_t mss_option_size = 4;
 
 }  // namespace
 
@@ -24,14 +20,14 @@ void clamp_tcp_mss(MutableByteSpan packet, const IpPacketInfo& info, std::size_t
   const std::uint16_t old_sum = sum_words(options);
 
   MutableByteSpan remaining = options;
-  while (remaining.size() >= mss_option_size && remaining[0] != tcp_end_of_options) {
+  while (remaining.size() >= tcp_mss_option_size && remaining[0] != tcp_end_of_options) {
     if (remaining[0] == tcp_no_operation_option) {
       remaining = remaining.subspan(1);
       continue;
     }
     const std::size_t option_size = remaining[1];
     if (option_size < option_header_size || option_size > remaining.size()) break;
-    if (remaining[0] == mss_option && option_size == mss_option_size) {
+    if (remaining[0] == tcp_mss_option && option_size == tcp_mss_option_size) {
       std::uint8_t* mss = &remaining[option_header_size];
       write_big_endian(mss, std::min(read_big_endian<std::uint16_t>(mss), max_mss));
     }

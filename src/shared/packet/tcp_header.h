@@ -8,6 +8,10 @@ namespace ipsecgw {
 inline constexpr std::size_t min_tcp_header_size = 20;
 inline constexpr std::size_t tcp_flags_offset = 13;
 inline constexpr std::uint8_t tcp_syn_flag = 0x02;
+inline constexpr std::uint8_t tcp_end_of_options = 0;
+inline constexpr std::uint8_t tcp_no_operation_option = 1;
+inline constexpr std::uint8_t tcp_mss_option = 2;
+inline constexpr std::size_t tcp_mss_option_size = 4;
 
 // segment has at least min_tcp_header_size bytes. The result is not validated.
 [[nodiscard]] inline std::size_t get_tcp_header_size(ByteSpan segment) {

@@ -24,8 +24,9 @@ bool is_message_permitted(Role sender_role, proto::ControlMessage::BodyCase kind
       return sender_role != Role::controller;
     case Message::kIkeDatagram:
       return sender_role != Role::node;
-    case Message::kRelayedMessage:
-      return true;  // The relay checks the message inside.
+    case Message::kHostPackets:
+    case Message::kRelayedMessage:  // The relay checks the message inside.
+      return true;
     default:
       return sender_role == Role::controller;
   }

@@ -12,6 +12,9 @@ namespace ipsecgw {
 
 enum class Role { controller, node, frontend };
 
+// A dedicated scheduler gets no shards and no IKE messages while this many other controllers run.
+inline constexpr std::ptrdiff_t min_ike_controller_count = 2;
+
 struct Member {
   IncarnationId incarnation;
   Role role = Role::node;  // Of a sender: taken from its certificate.

@@ -157,8 +157,9 @@ void add_psk_fields(FieldTable<Tunnel>& fields) {
       [](const Tunnel& tunnel) {
         return make_nullable(!tunnel.ppk_id().empty(), tunnel.ppk_id());
       });
-  fields.add_status({"has_ppk", FieldType::boolean, "Whether each handshake must use a ppk"},
-                    [](const Tunnel& tunnel) { return !tunnel.encrypted_ppk().empty(); });
+  fields.add_status(
+      {"has_ppk", FieldType::boolean, "Whether each handshake must use a ppk", FieldFlag::filter},
+      [](const Tunnel& tunnel) { return !tunnel.encrypted_ppk().empty(); });
 }
 
 }  // namespace ipsecgw

@@ -49,8 +49,7 @@ void add_shared_rate_fields(FieldTable<Tenant>& fields) {
       });
   fields.add_setting(
       {"committed_packet_rate", FieldType::packet_rate,
-       "Shared packet rate. Follows the bit rate if omitted, initially with 500-byte packets",
-       flags},
+       "Shared packet rate. Follows the bit rate if omitted, as a tunnel's does", flags},
       "committed_rate.packets_per_second", parse_committed_packet_rate, set_shared_packet_rate,
       [](const Tenant& tenant) {
         return make_null_if_zero(tenant.committed_rate().packets_per_second());

@@ -5,7 +5,7 @@
 #include "control_plane/api/fields/post_quantum_fields.h"
 #include "control_plane/ike/algorithm_policy.h"
 #include "control_plane/ike/encoding/algorithm_names.h"
-#include "control_plane/placement/shared_commitment.h"
+#include "control_plane/placement/node_pool.h"
 #include "shared/packet/mtu_limits.h"
 
 namespace ipsecgw {
@@ -36,7 +36,8 @@ void add_rate_fields(FieldTable<Tunnel>& fields) {
       [](const Tunnel& tunnel) { return tunnel.committed_rate().bits_per_second(); });
   fields.add_setting(
       {"committed_packet_rate", FieldType::packet_rate,
-       "Guaranteed packet rate. Follows the bit rate if omitted, initially with 500-byte packets"},
+       "Guaranteed packet rate. Follows the bit rate if omitted: 25,000 for 100 Mbit/s, and "
+       "105,358 for 1 Gbit/s"},
       "committed_rate.packets_per_second", parse_committed_packet_rate, set_packet_rate,
       [](const Tunnel& tunnel) { return tunnel.committed_rate().packets_per_second(); });
   fields.set_derived_default(set_packet_rate, [](const Tunnel& tunnel) {
@@ -46,8 +47,39 @@ void add_rate_fields(FieldTable<Tunnel>& fields) {
   add_peak_rate_field(fields);
 }
 
+// Whether the commitment of tunnel exceeds even an empty worker, or leaves none as its fallback.
+bool exceeds_workers(const Tunnel& tunnel, const ClusterState& state) {
+  const Rate rate = get_reserved_rate(tunnel);
+  std::size_t node_count = 0;
+  std::size_t fitting_count = 0;
+  for (const auto& [owner, entry] : state.nodes.get_entries()) {
+    if (!state.is_owner_active(owner)) continue;
+    ++node_count;
+    if (rate.fits_within(CapacityModel::from_node(entry.record.node()), 1) && ++fitting_count == 2)
+      return false;
+  }
+  return fitting_count < node_count;
+}
+
+// A commitment that admission would always refuse with AES-CBC omits it, if it then fits.
+void set_initial_esp_ciphers(const std::vector<ike::Cipher>& ciphers, Tunnel& tunnel,
+                             FieldInput& input) {
+  if (ciphers.empty()) return;
+  Tunnel gcm_tunnel = tunnel;
+  for (const ike::Cipher cipher : ciphers) {
+    const auto code = static_cast<ike::TransformCode>(cipher);
+    tunnel.mutable_esp_algorithms()->add_ciphers(code);
+    if (cipher != ike::Cipher::aes_256_cbc) gcm_tunnel.mutable_esp_algorithms()->add_ciphers(code);
+  }
+  const ClusterState& state = input.context.state;
+  if (!input.body.has_field("esp_hashes") && exceeds_workers(tunnel, state) &&
+      !exceeds_workers(gcm_tunnel, state)) {
+    tunnel = std::move(gcm_tunnel);
+  }
+}
+
 // Adds PROTOCOL_ciphers, PROTOCOL_hashes and PROTOCOL_groups. widest has every supported algorithm.
-// A new record without PROTOCOL_ciphers stores initial_ciphers.
+// A new record without esp_ciphers stores initial_ciphers.
 template <typename Policy>
 void add_algorithm_fields(FieldTable<Tunnel>& fields, const std::string& protocol,
                           const std::array<const char*, 3>& descriptions, const Policy& widest,
@@ -70,11 +102,7 @@ void add_algorithm_fields(FieldTable<Tunnel>& fields, const std::string& protoco
         [=](const Tunnel& tunnel) { return ike::list_names(make_policy(tunnel).*member); });
   };
   add_field("ciphers", descriptions[0], &Policy::ciphers, &proto::AlgorithmPolicy::mutable_ciphers);
-  fields.set_computed_default([=](Tunnel& tunnel, FieldInput& /*input*/) {
-    for (const ike::Cipher cipher : initial_ciphers) {
-      (tunnel.*get_stored_policy)()->add_ciphers(static_cast<ike::TransformCode>(cipher));
-    }
-  });
+  fields.set_computed_default(std::bind_front(set_initial_esp_ciphers, initial_ciphers));
   add_field("hashes", descriptions[1], &Policy::integrity_algorithms,
             &proto::AlgorithmPolicy::mutable_hashes);
   add_field("groups", descriptions[2], &Policy::groups, &proto::AlgorithmPolicy::mutable_groups);
@@ -108,13 +136,13 @@ void add_tunnel_policy_fields(FieldTable<Tunnel>& fields,
                         "For IKE's key exchange (initially all but modp1024)"},
                        ike::make_widest_ike_policy(), ike::make_ike_policy,
                        &Tunnel::mutable_ike_algorithms);
-  add_algorithm_fields(
-      fields, "esp",
-      {"Allowed for ESP (initially aes256gcm16,aes128gcm16 and for a tunnel aes256)",
-       "For ESP with AES-CBC (initially all but sha1)",
-       "For PFS, or none (initially all but modp1024)"},
-      ike::make_widest_esp_policy(), ike::make_esp_policy, &Tunnel::mutable_esp_algorithms,
-      initial_esp_ciphers);
+  add_algorithm_fields(fields, "esp",
+                       {"Allowed for ESP (initially aes256gcm16,aes128gcm16 and for a tunnel "
+                        "aes256, unless no worker carries the commitment with it)",
+                        "For ESP with AES-CBC (initially all but sha1)",
+                        "For PFS, or none (initially all but modp1024)"},
+                       ike::make_widest_esp_policy(), ike::make_esp_policy,
+                       &Tunnel::mutable_esp_algorithms, initial_esp_ciphers);
   add_post_quantum_field(fields);
 }
 

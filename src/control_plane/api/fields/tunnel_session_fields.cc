@@ -110,7 +110,7 @@ void add_tunnel_session_fields(FieldTable<Tunnel>& fields) {
         return make_nullable(tunnel.child_lifetime_bytes() != 0, tunnel.child_lifetime_bytes());
       });
   fields.add_status({"are_routes_withdrawn", FieldType::boolean,
-                     "Whether it has a route_priority, and is down or its device is silent"},
+                     "Whether it has a route_priority or BGP, and is down or its device is silent"},
                     [](const Tunnel& tunnel, const ControllerContext& context) {
                       return are_routes_withdrawn(
                           tunnel, context.state.sessions.find_record(tunnel.index()));

@@ -8,6 +8,7 @@ import {
 } from "./format.js";
 
 const MAX_POINT_COUNT = 300;
+const MAX_ROUTE_COUNT = 100;  // Of each kind.
 // A busy tunnel's totals change every 2 s in a small cluster, and every 30 s in a full-size one.
 // It counts as idle after this many of its own intervals without a change, or after the timeout.
 const MIN_INTERVAL_MS = 2000;
@@ -23,7 +24,9 @@ const DROP_DESCRIPTIONS = new Map([
   ["above_tunnel_mtu", "Larger than the MTU, and fragmentation was not allowed"],
   ["authentication_failed", "Corrupted or forged ESP"],
   ["hop_limit_exceeded", "The TTL or hop limit reached zero"],
+  ["host_rate_limit", "BGP segments above the gateway's rate limit"],
   ["no_route", "The network has no route to the destination"],
+  ["no_source_route", "The device announces no accepted route to the source"],
   ["replayed", "A duplicate, or older than the replay window"],
   ["selector_mismatch", "The addresses are outside the negotiated subnets"],
   ["tunnel_down", "Sent to the device while it was not connected"],
@@ -114,6 +117,37 @@ function describeMissingSelectors(tunnel) {
   return pairs.join("; ") + (tunnel.has_more_missing_selectors ? "; and more" : "");
 }
 
+/** @param {Tunnel} tunnel */
+function describeBgpSession(tunnel) {
+  if (tunnel.bgp_state === null) return {};
+  return {
+    "BGP state": tunnel.bgp_state,
+    "BGP peer AS": String(tunnel.bgp_peer_as),
+    "Learned prefixes": `${tunnel.bgp_learned_prefix_count} of at most ${tunnel.bgp_max_prefixes}`,
+    "Last BGP error": tunnel.bgp_last_error,
+  };
+}
+
+/** @param {TunnelRoutes} routes */
+function listRouteEntries({learned, advertised, rejected}) {
+  return [
+    learned.map((route) => [route.prefix, route.is_selected ? "learned" : "learned, backup",
+      `AS path ${route.as_path.join(" ")}, MED ${route.med}`]),
+    rejected.map((route) => [route.prefix, "rejected", route.reason]),
+    advertised.map((route) => [route.prefix, "advertised", ""]),
+  ].flatMap((entries) => entries.length <= MAX_ROUTE_COUNT ? entries : [
+    ...entries.slice(0, MAX_ROUTE_COUNT),
+    [`${entries.length - MAX_ROUTE_COUNT} more`, "", "`ipsecgw tunnel routes` lists all."]]);
+}
+
+/** @param {string[]} entry */
+function createRouteItem([prefix, kind, detail]) {
+  return createElement("li", {},
+    createElement("strong", {}, prefix),
+    createElement("span", {}, kind),
+    createElement("p", {class: "muted"}, detail));
+}
+
 /**
  * Omits the fields that a tenant's token does not get.
  * @param {Tunnel} tunnel
@@ -129,6 +163,7 @@ function listProperties(tunnel, tenant) {
     "Network": tunnel.network,
     "Remote prefixes": tunnel.remote_prefixes.join(", "),
     "Without a child SA": describeMissingSelectors(tunnel),
+    ...describeBgpSession(tunnel),
     "Peer identity": tunnel.peer_id,
     "Peer endpoint": tunnel.peer_endpoint,
     "Authentication": tunnel.authentication,
@@ -172,6 +207,8 @@ export function createTunnelView(tenant, name) {
   const properties = createElement("dl");
   const drops = createElement("ol", {"class": "entries", "data-empty": "No packet was dropped."});
   const eventList = createElement("ol", {class: "entries"});
+  const routeList = createElement("ol", {"class": "entries", "data-empty": "No route yet."});
+  const routeCard = createCard("BGP routes", [], routeList);
   const element = createElement("div", {class: "stack", hidden: ""},
     createElement("div", {class: "heading"}, createElement("h1", {}, title), state),
     statistics,
@@ -179,6 +216,7 @@ export function createTunnelView(tenant, name) {
       createElement("div", {class: "stack"},
         createCard("Traffic", [], chart.element),
         createCard("Drops", [], drops),
+        routeCard,
         createCard("Events", [], eventList)),
       createCard("Details", [], properties)));
 
@@ -187,6 +225,10 @@ export function createTunnelView(tenant, name) {
     /** @type {[Tunnel, {events: TunnelEvent[], advice: string | null}, Tenant]} */
     const [tunnel, {events, advice}, owner] = await Promise.all([fetchJson(path, signal),
       fetchJson(`${path}/events`, signal), fetchJson(tenantPath, signal)]);
+    const hasBgp = tunnel.bgp_state !== null;
+    const routes = hasBgp ? listRouteEntries(await fetchJson(`${path}/routes`, signal)) : [];
+    routeCard.hidden = !hasBgp;
+    updateChildren(routeList, routes, createRouteItem);
     eventList.dataset.empty = advice || "No event yet.";
     updateChildren(state, [getTunnelStatus(tunnel)], createBadge);
     updateChildren(statistics, listStatistics(tunnel), createStatistic);

@@ -70,7 +70,7 @@ Duration ShareHarness::run_demand(Duration duration) {
       loop.post_delayed_task(share_interval, [this, report] {
         for (std::size_t index = 0; index < TestControlPlane::controller_count; ++index) {
           if (auto& service = control_plane.get_controller(index).service)
-            service->handle_demand(report);
+            service->get_pool_manager().handle_demand(report);
         }
       });
     }

@@ -35,7 +35,11 @@ void SimulatedFleet::start_node(const std::string& name, Callback callback) {
   machine.start_timer.start_once(behavior.delay, [this, &machine, behavior] {
     if (behavior.is_failure)
       return machine.on_start(make_error(ErrorCode::internal, "boot failure"));
-    machine.owner = control_plane_.add_node(behavior.node);
+    if (behavior.node.name.starts_with("frontend-")) {
+      control_plane_.add_frontend("edge", behavior.node.capacity, nullptr, behavior.node.name);
+    } else {
+      machine.owner = control_plane_.add_node(behavior.node);
+    }
     machine.on_start({});
   });
 }
@@ -43,6 +47,7 @@ void SimulatedFleet::start_node(const std::string& name, Callback callback) {
 void SimulatedFleet::stop_node(const std::string& name, Callback callback) {
   const auto machine = machines_.extract(name);
   if (machine && machine.mapped().owner) control_plane_.remove_node(*machine.mapped().owner);
+  if (name.starts_with("frontend-")) control_plane_.remove_frontend(name);
   loop_.post_task([callback = std::move(callback)] { callback({}); });
 }
 
@@ -63,7 +68,7 @@ SimulatedFleet::WorkerTunnels SimulatedFleet::report_load(
     }
     for (std::size_t index = 0; index < TestControlPlane::controller_count; ++index) {
       if (auto& service = control_plane_.get_controller(index).service)
-        service->handle_load(summary);
+        service->get_pool_manager().handle_load(summary);
     }
   }
   return tunnels;

@@ -12,7 +12,7 @@ class SimulatedFleet final : public Provisioner {
   struct StartBehavior {
     Duration delay = 1s;
     bool is_failure = false;
-    TestNodeOptions node;
+    TestNodeOptions node;  // A front end has its capacity, and joins the group "edge".
   };
   // The tunnels that run on each worker, with their utilizations.
   using WorkerTunnels = std::map<WorkerId, std::vector<std::pair<double, TunnelIndex>>>;

@@ -21,8 +21,9 @@ Expected<Transaction> create_session_with_peer(const ClusterState& state,
 }  // namespace
 
 TestControlPlane::Controller::Controller(EventLoop& loop, MemoryStore& shared_store,
-                                         MemoryNetwork& network, std::uint64_t seed)
-    : TestController(loop, shared_store, network, seed) {
+                                         MemoryNetwork& network, std::uint64_t seed,
+                                         const PoolOptions& options)
+    : TestController(loop, shared_store, network, seed), standby(context, options) {
   transport->set_message_handler(
       [this](const Member& sender, const proto::ControlMessage& message) {
         client.handle_message(sender, message);
@@ -38,7 +39,9 @@ TestControlPlane::TestControlPlane(EventLoop& loop, const PoolOptions& options,
       shard_timer_(loop),
       status_timer_(loop) {
   for (std::size_t index = 0; index < controller_count; ++index) {
-    Controller& controller = controllers_.emplace_back(loop, store_, network_, index);
+    Controller& controller = controllers_.emplace_back(loop, store_, network_, index, options);
+    // Its first takeover finds a warm model on controllers 1 and 2. Any other one is cold.
+    controller.standby.set_standby(index > 0);
     const auto start_service = [=, this, &controller](std::uint32_t key, const auto* /*previous*/,
                                                       const auto* current) {
       const IncarnationId holder = to_incarnation_id(current->record.holder());
@@ -49,8 +52,8 @@ TestControlPlane::TestControlPlane(EventLoop& loop, const PoolOptions& options,
       const Lease lease{current->record.epoch(), controller.state.leases.get_condition(key)};
       controller.context.loop.post_task(scope_.bind_callback([=, this, &controller] {
         controller.service.emplace(
-            controller.context, lease, options, provisioner,
-            std::bind_front(create_session_with_peer, std::cref(controller.state)));
+            controller.context, lease, controller.standby, controller.client.get_responses(),
+            provisioner, std::bind_front(create_session_with_peer, std::cref(controller.state)));
         status_timer_.start_once(75ms, [this] { send_frontend_statuses(); });
       }));
     };
@@ -87,6 +90,7 @@ OwnerId TestControlPlane::add_node(const TestNodeOptions& options) {
   node.set_rack(options.rack);
   node.mutable_capacity()->set_bits_per_second(options.capacity.bits_per_second);
   node.mutable_capacity()->set_packets_per_second(options.capacity.packets_per_second);
+  if (options.cost_model) *node.mutable_cost_model() = *options.cost_model;
   while (node.workers_size() < options.worker_count) node.add_workers();
   put_record(&ClusterState::nodes, owner, record);
   if (options.frontend_capacity) add_frontend("pool", *options.frontend_capacity, &node);
@@ -110,12 +114,12 @@ void TestControlPlane::remove_node(const OwnerId& owner) {
 }
 
 void TestControlPlane::add_frontend(const std::string& group, const Rate& capacity,
-                                    const proto::NodeDescriptor* node) {
+                                    const proto::NodeDescriptor* node, const std::string& name) {
   const auto incarnation = node != nullptr ? to_incarnation_id(node->incarnation())
                                            : IncarnationId::generate(observer_.random);
   proto::FrontendRecord record;
   *record.mutable_incarnation() = to_proto(incarnation);
-  record.set_name(incarnation.to_string());
+  record.set_name(name.empty() ? incarnation.to_string() : name);
   record.set_failure_domain(record.name());
   if (node != nullptr) {
     record.set_name("frontend" + node->name().substr(node->name().find('-')));
@@ -127,6 +131,22 @@ void TestControlPlane::add_frontend(const std::string& group, const Rate& capaci
   put_record(&ClusterState::frontends, incarnation, record);
 }
 
+void TestControlPlane::remove_frontend(const std::string& name) {
+  Transaction transaction;
+  for (const auto& [incarnation, entry] : get_state().frontends.get_entries()) {
+    if (entry.record.name() == name) get_state().frontends.add_delete(transaction, incarnation);
+  }
+  store_.apply_transaction({.writes = std::move(transaction.writes)});
+}
+
+void TestControlPlane::add_frontend_traffic(const std::string& group, std::uint64_t byte_count) {
+  const std::vector<IncarnationId> members = get_state().list_group_frontends(group);
+  for (const IncarnationId& member : members) {
+    steered_byte_counts_[member] += byte_count / members.size();
+  }
+  send_frontend_statuses();
+}
+
 void TestControlPlane::set_withdrawn_frontends(std::set<IncarnationId> frontends) {
   withdrawn_frontends_ = std::move(frontends);
   send_frontend_statuses();
@@ -136,6 +156,7 @@ void TestControlPlane::send_frontend_statuses() {
   for (const auto& [incarnation, entry] : get_state().frontends.get_entries()) {
     proto::FrontendStatus status;
     *status.mutable_frontend() = entry.record;
+    status.set_steered_byte_count(steered_byte_counts_[incarnation]);
     status.set_is_unready(withdrawn_frontends_.contains(incarnation));
     for (Controller& controller : controllers_) {
       if (controller.service) controller.service->handle_frontend_status(status);

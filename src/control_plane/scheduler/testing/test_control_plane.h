@@ -17,16 +17,18 @@ struct TestNodeOptions {
   std::string rack;
   Rate capacity{1'000'000'000, 1'000'000};
   int worker_count = 1;
-  std::optional<Rate> frontend_capacity;  // Adds a front end to the machine of "node-N".
+  std::optional<Rate> frontend_capacity;       // Adds a front end to the machine of "node-N".
+  std::optional<proto::CostModel> cost_model;  // Replaces capacity.
 };
 
 class TestControlPlane {
  public:
   struct Controller : TestController {
     Controller(EventLoop& loop, MemoryStore& shared_store, MemoryNetwork& network,
-               std::uint64_t seed);
+               std::uint64_t seed, const PoolOptions& options);
 
     AdminClient client{context};
+    SchedulerStandby standby;
     std::optional<AdminService> service;
     std::function<void(const proto::ShardMessage&)> shard_handler;
   };
@@ -47,7 +49,10 @@ class TestControlPlane {
 
   // The front end is a failure domain of its own, or on the machine of node.
   void add_frontend(const std::string& group, const Rate& capacity,
-                    const proto::NodeDescriptor* node = nullptr);
+                    const proto::NodeDescriptor* node = nullptr, const std::string& name = "");
+  void remove_frontend(const std::string& name);
+  // Divides the bytes between the group's front ends, and sends every status.
+  void add_frontend_traffic(const std::string& group, std::uint64_t byte_count);
   // Sends a status of every front end, now and after each takeover or change of the members.
   void set_withdrawn_frontends(std::set<IncarnationId> frontends);
 
@@ -89,6 +94,7 @@ class TestControlPlane {
   std::vector<Subscription> subscriptions_;
   Timer shard_timer_;
   std::set<IncarnationId> withdrawn_frontends_;
+  std::map<IncarnationId, std::uint64_t> steered_byte_counts_;
   Timer status_timer_;
   CallbackScope scope_;
 };

@@ -43,7 +43,8 @@ Expected<Transaction> create_first_session_write(ShardServices& services,
   for (const ike::Event& event : effects.events) services.telemetry.report_ike_event(tunnel, event);
   const SessionMetadata metadata{.record_id = controller.random.generate_integer<std::uint64_t>(),
                                  .policy_revision = services.networks.get_policy_revision(context),
-                                 .frontend_group = context.network.record.frontend_group()};
+                                 .frontend_group = context.network.record.frontend_group(),
+                                 .lineage = origin.lineage};
   ASSIGN_OR_RETURN(const SessionUpdate update, create_session_update(context, session, metadata));
   Transaction transaction = context.create_transaction();
   state.sessions.add_put(transaction, tunnel.index(), update.record);

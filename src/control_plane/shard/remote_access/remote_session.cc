@@ -3,6 +3,7 @@
 #include "control_plane/ike/encoding/configuration_payload.h"
 #include "control_plane/ike/encoding/wire.h"
 #include "control_plane/shard/ike_datagrams.h"
+#include "control_plane/store/remote_users.h"
 #include "proto/ike.pb.h"
 #include "shared/common/proto_conversion.h"
 
@@ -17,11 +18,7 @@ const proto::RemoteEndpointRecord& get_endpoint(const TunnelRecords& records) {
 }  // namespace
 
 std::vector<IpPrefix> list_split_routes(const TunnelRecords& records) {
-  std::vector<IpPrefix> routes;
-  for (const proto::IpPrefix& route : get_endpoint(records).routes()) {
-    routes.push_back(to_ip_prefix(route));
-  }
-  return routes;
+  return list_user_routes(get_endpoint(records), records.tunnel.record.remote_session().groups());
 }
 
 Expected<std::function<ike::Effects(ike::Session&, const ike::StepContext&)>> create_sign_in_step(

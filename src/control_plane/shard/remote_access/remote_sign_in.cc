@@ -117,6 +117,7 @@ RemoteSignIn::RemoteSignIn(SignInServices& services, ReplicatedHandshake& handsh
   opening.mutable_session()->set_uses_password(exchange_.uses_eap());
   opening.mutable_session()->set_start_unix_milliseconds(
       services.context.loop.get_wall_time().time_since_epoch() / 1ms);
+  exchange_.set_relay_selector(std::bind_front(&RemoteSignIn::start_relay, this));
 }
 
 void RemoteSignIn::handle_request(const proto::IkeDatagram& datagram) {
@@ -139,7 +140,8 @@ void RemoteSignIn::handle_request(const proto::IkeDatagram& datagram) {
 void RemoteSignIn::continue_sign_in() {
   replicate_and_respond();
   if (synchronization_ == Progress::idle) return synchronize_mirror();
-  if (exchange_.is_authenticated()) refuse_on_failure(request_session());
+  if (exchange_.is_authenticated()) return refuse_on_failure(request_session());
+  refuse_on_failure(send_radius_request());
 }
 
 Expected<void, ike::SignInFailure> RemoteSignIn::replay_requests() {
@@ -147,9 +149,14 @@ Expected<void, ike::SignInFailure> RemoteSignIn::replay_requests() {
     RETURN_IF_ERROR(exchange_.handle_request(as_byte_span(request),
                                              std::bind_front(&RemoteSignIn::find_password, this),
                                              services_.get_cookie_rule()));
+    const std::vector<std::string>& replies = handshake_.radius_replies;
+    if (!exchange_.get_relayed_packet().empty() && relay_->get_round_index() < replies.size()) {
+      const std::string& reply = replies[relay_->get_round_index()];
+      RETURN_IF_ERROR(apply_radius_reply({handshake_.radius_server, {reply.begin(), reply.end()}}));
+    }
   }
   handle_request(proto::IkeDatagram(latest_request_));
-  return {};
+  return send_radius_request();
 }
 
 // The sign-in then sees every password, user and revocation list that the API has confirmed.
@@ -227,6 +234,10 @@ Expected<void, ike::SignInFailure> RemoteSignIn::select_endpoint(
                                     quote_text(claimed_name)));
   }
   endpoint_ = *endpoint;
+  proto::OpenSessionRequest& opening = *admission_request_.mutable_open_session();
+  opening.set_tenant(endpoint->tenant());
+  opening.set_endpoint(endpoint->name());
+  opening.set_endpoint_uid(endpoint->uid());
   const std::string& expected_group =
       services_.context.state.networks.find_record(endpoint->vni())->frontend_group();
   if (expected_group == frontend_group_) return {};
@@ -245,9 +256,6 @@ Expected<void, ike::SignInFailure> RemoteSignIn::select_user(const proto::UserRe
     return make_failure("access_denied", access.error().message);
   }
   proto::OpenSessionRequest& opening = *admission_request_.mutable_open_session();
-  opening.set_tenant(endpoint_->tenant());
-  opening.set_endpoint(endpoint_->name());
-  opening.set_endpoint_uid(endpoint_->uid());
   opening.set_user_uid(user->uid());
   opening.mutable_session()->set_user(user->name());
   return {};
@@ -259,13 +267,7 @@ Expected<SecretBytes, ike::SignInFailure> RemoteSignIn::find_password(const std:
         select_endpoint(services_.directory.find_endpoint_by_realm(identity), identity));
   }
   const proto::UserRecord* user = services_.directory.find_user_by_name(*endpoint_, identity);
-  const PasswordAttempt attempt{endpoint_->uid(), user != nullptr ? user->uid() : 0,
-                                source_address_};
-  if (!services_.throttle.is_allowed(attempt)) {
-    return make_failure("too_many_failures",
-                        fmt::format("the password of {} was not checked", quote_text(identity)));
-  }
-  password_attempt_ = attempt;
+  RETURN_IF_ERROR(check_throttle(identity, user != nullptr ? user->uid() : 0));
   RETURN_IF_ERROR(select_user(user, "the name " + quote_text(identity)));
   if (user->encrypted_password_hash().empty()) {
     return make_failure("access_denied", fmt::format("user '{}' has no password", user->name()));
@@ -275,6 +277,78 @@ Expected<SecretBytes, ike::SignInFailure> RemoteSignIn::find_password(const std:
       .map_error([](const Error& error) {
         return Failure{"gateway_error", error.message};
       });
+}
+
+Expected<void, ike::SignInFailure> RemoteSignIn::check_throttle(const std::string& identity,
+                                                                std::uint64_t user_uid) {
+  const PasswordAttempt attempt{endpoint_->uid(), user_uid, source_address_};
+  if (!services_.throttle.is_allowed(attempt)) {
+    return make_failure("too_many_failures",
+                        fmt::format("the password of {} was not checked", quote_text(identity)));
+  }
+  password_attempt_ = attempt;
+  return {};
+}
+
+// If the identity selects no endpoint, find_password() refuses it like a wrong password.
+bool RemoteSignIn::start_relay(const std::string& identity) {
+  const proto::RemoteEndpointRecord* endpoint =
+      endpoint_ ? &*endpoint_ : services_.directory.find_endpoint_by_realm(identity);
+  if (endpoint == nullptr || endpoint->radius_servers().empty()) return false;
+  if (!endpoint_ && !select_endpoint(endpoint, identity)) {
+    endpoint_.reset();
+    return false;
+  }
+  relay_.emplace(*endpoint_, handshake_.sign_in_seed, identity, source_address_);
+  return true;
+}
+
+Expected<void, ike::SignInFailure> RemoteSignIn::send_radius_request() {
+  if (exchange_.get_relayed_packet().empty() || awaits_radius_reply_) return {};
+  RETURN_IF_ERROR(check_throttle(relay_->get_identity(), /*user_uid=*/0));
+  awaits_radius_reply_ = services_.radius.get_client().start_request(
+      endpoint_->tenant(), relay_->make_request(exchange_.get_relayed_packet()),
+      scope_.bind_callback(std::bind_front(&RemoteSignIn::handle_radius_reply, this)));
+  if (awaits_radius_reply_) return {};
+  // The client's retransmission tries again.
+  services_.telemetry.count_refused_message("radius_limit");
+  services_.telemetry.get_endpoint_event_log().record_event(
+      endpoint_->vni(), endpoint_->uid(), "radius_busy",
+      fmt::format("a sign-in is delayed, because {} of the tenant wait for a RADIUS server",
+                  radius::Client::max_access_request_count),
+      /*is_authenticated=*/false);
+  return {};
+}
+
+void RemoteSignIn::handle_radius_reply(const Expected<radius::Reply>& reply) {
+  awaits_radius_reply_ = false;
+  if (!reply) {
+    const bool is_timeout = reply.error().code == ErrorCode::unavailable;
+    return refuse_on_failure(
+        make_failure(is_timeout ? radius::timeout_event : "eap_failed", reply.error().message));
+  }
+  if (const Expected<void, Failure> status = apply_radius_reply(*reply); !status) {
+    report_password_failure();
+    return refuse_on_failure(status);
+  }
+  if (!handshake_.add_radius_reply(relay_->get_round_index() - 1, *reply)) return send_response();
+  services_.replicator.send_copy(handshake_, scope_.bind_callback([this] { send_response(); }));
+}
+
+Expected<void, ike::SignInFailure> RemoteSignIn::apply_radius_reply(const radius::Reply& reply) {
+  // The client has verified the reply with the current secret.
+  const proto::RemoteEndpointRecord* endpoint =
+      services_.context.state.endpoints.find_record(endpoint_->vni());
+  const Expected<SecretBytes> secret = decrypt_radius_secret(
+      services_.context.master_key, endpoint != nullptr ? *endpoint : *endpoint_);
+  if (!secret) return make_failure("gateway_error", secret.error().message);
+  ASSIGN_OR_RETURN(radius::AccessReply access, relay_->read_reply(reply, *secret));
+  if (access.code == radius::Code::access_accept) {
+    RETURN_IF_ERROR(relay_->apply_acceptance(access, *admission_request_.mutable_open_session()));
+  }
+  exchange_.answer_relayed_packet(std::move(access.eap_packet),
+                                  std::move(access.master_session_key));
+  return {};
 }
 
 void RemoteSignIn::report_password_failure() {
@@ -291,7 +365,10 @@ void RemoteSignIn::report_password_failure() {
 }
 
 Expected<void, ike::SignInFailure> RemoteSignIn::request_session() {
-  services_.throttle.record_success(admission_request_.open_session().user_uid(), source_address_);
+  if (!relay_) {
+    services_.throttle.record_success(admission_request_.open_session().user_uid(),
+                                      source_address_);
+  }
   const auto suite_check =
       exchange_.get_half_open_sa().check_policy(ike::make_ike_policy(endpoint_->tunnel_template()));
   if (!suite_check) {
@@ -307,7 +384,13 @@ Expected<void, ike::SignInFailure> RemoteSignIn::request_session() {
   }
   const Task retry = scope_.bind_callback([this] { continue_sign_in(); });
   const std::uint64_t sign_in_id = admission_request_.open_session().session().sign_in_id();
-  if (!services_.claims.poll_claim(handshake_, sign_in_id, retry)) return {};
+  if (!services_.claims.poll_claim(handshake_, sign_in_id, retry)) {
+    // No holder sends the request before the claim is stored, so it has no response yet. The
+    // scheduler may have overwritten the responses since IKE_SA_INIT, and would then never answer.
+    admission_request_.mutable_open_session()->set_sa_init_revision(
+        services_.context.state.get_revision());
+    return {};
+  }
   // Once set, child_origin says that no further scheduler may be named. A backup starts with it.
   const auto* lease = services_.context.state.leases.find_record(scheduler_lease_index);
   if (lease != nullptr && !std::exchange(handshake_.child_origin, proto::SaOrigin{})) {
@@ -334,6 +417,12 @@ void RemoteSignIn::handle_refusal(const Error& error) {
   if (error.field == max_sessions_field) {
     return refuse_on_failure(make_failure("too_many_sessions", error.message));
   }
+  if (error.field == groups_field) {
+    return refuse_on_failure(make_failure("no_group", error.message));
+  }
+  if (error.field == is_revoked_field) {
+    return refuse_on_failure(make_failure("access_denied", error.message));
+  }
   // The reason for a shortage describes the provider's nodes, which a tenant may not see.
   refuse_on_failure(
       make_failure("session_refused", error.code == ErrorCode::resource_exhausted
@@ -348,6 +437,12 @@ void RemoteSignIn::report_failure(const Failure& failure) {
   if (!endpoint_) return;
   const bool is_authenticated = exchange_.is_authenticated();
   const std::string& user = admission_request_.open_session().session().user();
+  // It has no text of the client's, so that all sign-ins of an outage count in one event.
+  if (failure.event_kind == radius::timeout_event) {
+    return telemetry.get_endpoint_event_log().record_event(endpoint_->vni(), endpoint_->uid(),
+                                                           failure.event_kind, failure.message,
+                                                           /*is_authenticated=*/true);
+  }
   telemetry.get_endpoint_event_log().record_event(
       endpoint_->vni(), endpoint_->uid(), failure.event_kind,
       fmt::format("{} ({}from {})", failure.message, is_authenticated ? "user " + user + " " : "",
@@ -373,6 +468,8 @@ void RemoteSignIn::replicate_and_respond() {
     return send_response();
   }
   requests.push_back(latest_request_.payload());
+  if (!exchange_.get_relayed_packet().empty())
+    return services_.replicator.send_copy(handshake_, [] {});
   services_.replicator.send_copy(handshake_, scope_.bind_callback([this] { send_response(); }));
 }
 

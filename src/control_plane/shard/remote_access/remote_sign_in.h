@@ -4,11 +4,12 @@
 
 #include "control_plane/ike/authentication.h"
 #include "control_plane/ike/sign_in.h"
+#include "control_plane/radius/service.h"
 #include "control_plane/shard/gateway_credentials.h"
 #include "control_plane/shard/handshake_claims.h"
 #include "control_plane/shard/handshake_replication.h"
 #include "control_plane/shard/limited_pool.h"
-#include "control_plane/shard/remote_access/admin_submitter.h"
+#include "control_plane/shard/remote_access/eap_relay.h"
 #include "control_plane/shard/remote_access/stored_password_throttle.h"
 #include "control_plane/shard/remote_access/user_directory.h"
 #include "control_plane/shard/shard_telemetry.h"
@@ -40,6 +41,12 @@ struct SignInServices {
   GatewayCredentials credentials{context};
   LimitedPool signature_pool{context.loop, max_running_signature_count};
   StoredPasswordThrottle throttle{context};
+  radius::Service radius{
+      context, submit_request, [this](const auto& endpoint, auto kind, auto message) {
+        telemetry.get_endpoint_event_log().record_event(endpoint.vni(), endpoint.uid(), kind,
+                                                        message,
+                                                        /*is_authenticated=*/true);
+      }};
   CallbackScope scope;
 };
 
@@ -53,6 +60,7 @@ class RemoteSignIn {
   // For each whole IKE_AUTH request, the first included.
   void handle_request(const proto::IkeDatagram& datagram);
   [[nodiscard]] bool is_authenticated() const { return exchange_.is_authenticated(); }
+  [[nodiscard]] bool is_refused() const { return exchange_.is_refused(); }
 
  private:
   using Failure = ike::SignInFailure;
@@ -76,7 +84,15 @@ class RemoteSignIn {
   [[nodiscard]] Expected<void, Failure> select_user(const proto::UserRecord* user,
                                                     std::string_view claimed_name);
   [[nodiscard]] Expected<SecretBytes, Failure> find_password(const std::string& identity);
+  [[nodiscard]] Expected<void, Failure> check_throttle(const std::string& identity,
+                                                       std::uint64_t user_uid);
   void report_password_failure();
+
+  // Returns whether the EAP conversation goes to the endpoint's RADIUS server.
+  [[nodiscard]] bool start_relay(const std::string& identity);
+  [[nodiscard]] Expected<void, Failure> send_radius_request();
+  void handle_radius_reply(const Expected<radius::Reply>& reply);
+  [[nodiscard]] Expected<void, Failure> apply_radius_reply(const radius::Reply& reply);
 
   [[nodiscard]] Expected<void, Failure> request_session();
   void handle_refusal(const Error& error);
@@ -100,7 +116,9 @@ class RemoteSignIn {
 
   std::optional<proto::RemoteEndpointRecord> endpoint_;
   std::optional<PasswordAttempt> password_attempt_;  // Set once the throttle has allowed it.
-  proto::AdminRequest admission_request_;            // Completed as the sign-in proceeds.
+  std::optional<EapRelay> relay_;
+  bool awaits_radius_reply_ = false;
+  proto::AdminRequest admission_request_;  // Completed as the sign-in proceeds.
   CallbackScope scope_;
 };
 

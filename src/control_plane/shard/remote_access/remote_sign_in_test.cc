@@ -1,9 +1,11 @@
 // Sign-ins with a password, and MOBIKE, through real shard hosts. The test plays the scheduler.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "control_plane/ike/half_open_sa.h"
 #include "control_plane/ike/message.h"
 #include "control_plane/ike/testing/password_client.h"
+#include "control_plane/shard/half_open_table.h"
 #include "control_plane/shard/remote_access/remote_session.h"
 #include "control_plane/shard/testing/remote_access_cluster.h"
 #include "control_plane/store/first_epoch.h"
@@ -73,6 +75,7 @@ struct RemoteSignInTest : testing::Test, RemoteAccessCluster {
       handshake.mutable_child_origin()->set_lineage(
           make_tenure_id(to_worker_id(assignment.worker()), session_index,
                          get_first_epoch(state.get_revision() + 1)));
+      if (!selects_child_origin) handshake.clear_child_origin();
       transaction = host.accept_sign_in(tunnel, assignment, handshake).value();
       state.assignments.add_put(transaction, session_index, assignment);
     } else {
@@ -178,6 +181,7 @@ struct RemoteSignInTest : testing::Test, RemoteAccessCluster {
   std::uint64_t client_count = 100;
   std::size_t request_count = 0;
   Expected<void> admission_outcome;
+  bool selects_child_origin = true;  // False like a scheduler that the request does not name.
   std::vector<proto::AdminRequest> admin_requests;
   std::set<std::uint64_t> admitted_request_ids;
 };
@@ -363,6 +367,83 @@ TEST_F(RemoteSignInTest, SignInThatWaitedOverThirtySecondsIsCompleted) {
   delete_session();
   loop.run_for(20min);
   EXPECT_TRUE(is_answered_after(8s));
+}
+
+TEST_F(RemoteSignInTest, EapRoundsOutlastTheLifetimeOfAHalfOpenSa) {
+  PasswordClient client = make_client();
+  const std::optional<Bytes> request =
+      client.handle_response(send_request(client.make_sa_init_request(path)));
+  const Bytes response = send_request(*request);
+
+  loop.run_for(90s);
+
+  EXPECT_TRUE(finish_sign_in(client, response));
+}
+
+TEST_F(RemoteSignInTest, KnownIssueHandshakeEndsIfEachIkeAuthOfThirtySecondsIsDropped) {
+  PasswordClient client = make_client();
+  const Bytes response = send_request(client.make_sa_init_request(path));
+
+  loop.run_for(45s);
+
+  const bool is_signed_in = finish_sign_in(client, response);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_signed_in), "is_signed_in");
+}
+
+TEST_F(RemoteSignInTest, RefusedAndAbandonedSignInsExpire) {
+  ASSERT_FALSE(sign_in_as("alice@acme.ipsecgw.internal", "wrong"));
+  PasswordClient client = make_client();
+  std::ignore =
+      send_request(*client.handle_response(send_request(client.make_sa_init_request(path))));
+
+  loop.run_for(HalfOpenTable::entry_lifetime);
+  EXPECT_EQ(get_metric("ipsecgw_ike_half_open_sas"), 1);
+  loop.run_for(HalfOpenTable::sign_in_lifetime_extension);
+  EXPECT_EQ(get_metric("ipsecgw_ike_half_open_sas"), 0);
+}
+
+// The scheduler executes a request only while it has every response since that revision.
+TEST_F(RemoteSignInTest, RequestOfASlowSignInNamesTheRevisionBeforeItsClaim) {
+  grant_scheduler(1);
+  loop.run_for(10ms);
+  request_count = 1;  // Controller 1 is the origin, and controller 0 the backup.
+  PasswordClient client = make_client();
+  const Bytes response = send_request(client.make_sa_init_request(path));
+  put_user("acme", "bob", /*uid=*/1);
+  loop.run_for(10ms);
+  const Revision revision = state.get_revision();
+  admission_outcome = make_error(ErrorCode::unavailable, "the scheduler stored no outcome");
+  ASSERT_FALSE(finish_sign_in(client, response));
+  put_user("acme", "carol", /*uid=*/2);
+  std::ignore = send_request(last_request);
+
+  ASSERT_EQ(admin_requests.size(), 2U);
+  ASSERT_EQ(state.handshake_claims.get_entries().size(), 1U);
+  const Revision claim_revision = state.handshake_claims.get_entries().begin()->second.mod_revision;
+  for (const proto::AdminRequest& request : admin_requests) {
+    EXPECT_GE(request.open_session().sa_init_revision(), revision);
+    EXPECT_LT(request.open_session().sa_init_revision(), claim_revision);
+  }
+}
+
+TEST_F(RemoteSignInTest, RequestThatOvertookTheResponseRestartsABoundedNumberOfTimes) {
+  selects_child_origin = false;
+  PasswordClient client = make_client();
+  ASSERT_TRUE(sign_in(client));
+  // The client behaves as if the response had not arrived. The next transmission is due in 15 s.
+  ASSERT_GT(count_requests(15s), 0U);
+
+  send_from_peer({path, last_request});
+  EXPECT_EQ(count_requests(100ms), 1U);
+  EXPECT_EQ(ike::parse_header(receiver->received_datagrams.front().payload).value().exchange_type,
+            ike::ExchangeType::ike_auth);
+  EXPECT_EQ(count_requests(1s), 1U);
+
+  for (int replay_count = 0; replay_count < 60; ++replay_count) {
+    send_from_peer({path, last_request});
+    loop.run_for(10s);
+  }
+  EXPECT_FALSE(state.sessions.find_record(session_index)->has_peer());
 }
 
 TEST_F(RemoteSignInTest, OnlyGatewayIdSelectsTenant) {

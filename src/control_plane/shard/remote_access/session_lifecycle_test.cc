@@ -1,5 +1,6 @@
 // The sessions of remote users, between a real scheduler, real shard hosts and IKE clients.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "control_plane/ike/message.h"
 #include "control_plane/scheduler/admin_client.h"
@@ -33,7 +34,7 @@ struct SessionLifecycleTest : testing::Test, RemoteAccessCluster {
       if (!service) return;
       if (message.has_admin_request()) service->handle_request(message.admin_request());
       if (message.has_session_probe_answer()) {
-        service->get_session_admission().handle_probe_answer(message.session_probe_answer());
+        service->handle_probe_answer(message.session_probe_answer());
       }
     });
     start_scheduler();
@@ -63,6 +64,7 @@ struct SessionLifecycleTest : testing::Test, RemoteAccessCluster {
 
   void start_scheduler() {
     service.reset();
+    standby.emplace(scheduler.context, pool_options);
     proto::LeaseRecord lease;
     *lease.mutable_holder() = to_proto(scheduler.transport->get_local_member().incarnation);
     lease.set_epoch(++scheduler_epoch);
@@ -71,7 +73,7 @@ struct SessionLifecycleTest : testing::Test, RemoteAccessCluster {
     scheduler.state.shard_holders = state.shard_holders;
     service.emplace(scheduler.context,
                     Lease{scheduler_epoch, state.leases.get_condition(scheduler_lease_index)},
-                    pool_options, nullptr,
+                    *standby, scheduler_responses, nullptr,
                     std::bind_front(&ShardHost::accept_sign_in, &*controllers[1]->host));
     for (const auto& [incarnation, entry] : state.frontends.get_entries()) {
       proto::FrontendStatus status;
@@ -171,6 +173,8 @@ struct SessionLifecycleTest : testing::Test, RemoteAccessCluster {
   TestController scheduler{loop, store, network, /*seed=*/100};
   TestController api{loop, store, network, /*seed=*/101};
   AdminClient admin_client{api.context};
+  ResponseIndex scheduler_responses{scheduler.state, [](const auto& /*response*/) {}};
+  std::optional<SchedulerStandby> standby;
   std::optional<AdminService> service;
   Epoch scheduler_epoch = 0;
   std::size_t shard_controller = 0;
@@ -209,6 +213,24 @@ TEST_F(SessionLifecycleTest, SignInThatIsDelayedForTwoMinutesStaysConnected) {
 
   EXPECT_EQ(client.get_state(), ClientState::connected);
   EXPECT_THAT(list_sessions(), SizeIs(1));
+}
+
+TEST_F(SessionLifecycleTest, KnownIssueSignInDuringASchedulerTakeoverGetsAnUnusableChild) {
+  const auto has_usable_child = [this](const TestRemoteClient& client) {
+    const TunnelIndex index = find_session(client)->index();
+    return state.sessions.find_record(index)->child_sa_count() == 1;
+  };
+  ASSERT_EQ(sign_in(add_client("bob")), ClientState::connected);
+  ASSERT_TRUE(has_usable_child(clients.back()));
+  service.reset();
+  TestRemoteClient& client = add_client();
+  client.lost_request_count = std::numeric_limits<int>::max();  // It cannot rekey.
+  ASSERT_EQ(sign_in(client), ClientState::signing_in);
+
+  start_scheduler();
+
+  ASSERT_EQ(wait_for_outcome(client), ClientState::connected);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_usable_child(client)), "has_usable_child");
 }
 
 TEST_F(SessionLifecycleTest, SignInWhileNoShardRunsStaysConnected) {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "control_plane/store/remote_users.h"
 #include "shared/common/text.h"
 
 namespace ipsecgw {
@@ -68,12 +69,7 @@ const proto::RemoteEndpointRecord* UserDirectory::find_endpoint_by_realm(
 
 const proto::UserRecord* UserDirectory::find_user_by_name(
     const proto::RemoteEndpointRecord& endpoint, std::string_view user_name) const {
-  std::string name = absl::AsciiStrToLower(std::string(trim_whitespace(user_name)));
-  if (const std::string realm = '@' + endpoint.gateway_id(); name.ends_with(realm)) {
-    name.resize(name.size() - realm.size());
-  }
-  if (const std::size_t index = name.find('\\'); index != std::string::npos)
-    name.erase(0, index + 1);
+  const std::string name = normalize_user_name(endpoint, user_name);
   const proto::UserRecord* user = state_.users.find_record({endpoint.tenant(), name});
   // A client that names another endpoint means a user of that one.
   if (user != nullptr || find_endpoint_by_realm(name) != nullptr) return user;

@@ -20,6 +20,8 @@ class FakeFrontend {
           if (is_paused) return;
           if (message.has_ike_datagram())
             return send_to_peer(to_ike_datagram(message.ike_datagram()));
+          for (const auto& packet : message.host_packets().packets()) handle_host_packet(packet);
+          if (message.has_host_packets()) return;
           apply_steer_command(sender, message.steer_command());
         });
   }
@@ -29,6 +31,11 @@ class FakeFrontend {
         controller, to_control_message(transport_->get_local_member().incarnation, datagram));
   }
 
+  void send_to_controllers(const proto::ControlMessage& message) {
+    transport_->send_to_controllers(message);
+  }
+
+  std::function<void(const proto::HostPacket&)> handle_host_packet;
   std::map<TunnelIndex, proto::TunnelTarget> targets;
   bool is_paused = false;
 

@@ -84,6 +84,19 @@ void FakeNode::broadcast_inventory(const OwnerId& owner) {
   transport_->send_to_controllers(message);
 }
 
+void FakeNode::broadcast_digest(const OwnerId& owner) {
+  proto::ControlMessage message;
+  proto::NodeStatus& status = *message.mutable_node_status();
+  *status.mutable_owner() = to_proto(owner);
+  for (const auto& [index, tunnel] : tunnels) {
+    if (tunnel.phase > proto::TUNNEL_PHASE_ACTIVE) continue;
+    status.set_tenure_digest(
+        status.tenure_digest() ^
+        make_tenure_id(to_worker_id(tunnel.command.worker()), index, tunnel.command.epoch()));
+  }
+  transport_->send_to_controllers(message);
+}
+
 void FakeNode::handle_commands(const Member& sender, const proto::TunnelCommands& commands) {
   received_messages.push_back(commands);
   proto::ControlMessage response;

@@ -37,6 +37,8 @@ class FakeNode {
   [[nodiscard]] proto::TunnelStatus get_status(TunnelIndex index) const;
   void broadcast_status(const proto::TunnelStatus& status);
   void broadcast_inventory(const OwnerId& owner);
+  // Sends a NodeStatus that has only the digest of its tenures.
+  void broadcast_digest(const OwnerId& owner);
 
   std::map<TunnelIndex, Tunnel> tunnels;
   std::vector<proto::TunnelCommands> received_messages;

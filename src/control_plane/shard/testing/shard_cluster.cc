@@ -54,10 +54,12 @@ std::size_t ShardCluster::add_controller(EventLoop& controller_loop) {
   Controller& controller = *controllers.emplace_back(
       std::make_unique<Controller>(controller_loop, store, network, controllers.size() + 1));
   loop.run_until([&] { return controller.state.get_revision() > 0; }, wait_timeout);
-  ShardHost& host =
-      controller.host.emplace(controller.context, [this](auto request, auto callback) {
+  ShardHost& host = controller.host.emplace(
+      controller.context,
+      [this](auto request, auto callback) {
         submit_admin_request(std::move(request), std::move(callback));
-      });
+      },
+      /*failure_timeout=*/300ms);
   controller.transport->set_message_handler(std::bind_front(&ShardHost::handle_message, &host));
   controller.state.shard_holders = observer.state.shard_holders;
   return controllers.size() - 1;

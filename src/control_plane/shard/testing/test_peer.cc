@@ -7,7 +7,9 @@ TestPeer::TestPeer(EventLoop& loop, std::uint64_t seed, std::string_view local_a
     : SessionHost(seed, local_address),
       loop_(loop),
       handle_effects_(std::move(handle_effects)),
-      timer_(loop) {}
+      timer_(loop) {
+  fails_over_before_each_message = false;
+}
 
 void TestPeer::start_handshake() {
   const IpAddress gateway = IpAddress::parse("192.0.2.1").value();
@@ -21,7 +23,13 @@ void TestPeer::rekey_child() {
 
 void TestPeer::handle_datagram(const ike::Datagram& datagram) {
   received_datagrams.push_back(datagram);
-  if (!is_paused) run_step(&ike::Session::handle_datagram, datagram);
+  if (is_paused) return;
+  current_time = loop_.get_time();
+  wall_time = loop_.get_wall_time();
+  ike::Effects effects = receive_datagram(datagram);
+  // Only the queue has the responses of half-open SAs.
+  effects.datagrams.assign(output_queue.begin(), output_queue.end());
+  finish_step(effects);
 }
 
 void TestPeer::finish_step(const ike::Effects& effects) {

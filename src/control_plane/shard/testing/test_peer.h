@@ -5,7 +5,7 @@
 
 namespace ipsecgw {
 
-// A customer's device: the IKE core as the initiator, on an event loop.
+// A customer's device: the IKE core, on an event loop.
 class TestPeer : private ike::SessionHost {
  public:
   using EffectsHandler = std::function<void(TestPeer&, const ike::Effects&)>;

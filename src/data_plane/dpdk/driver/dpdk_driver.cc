@@ -11,11 +11,14 @@
 #include <utility>
 
 #include "data_plane/dpdk/device_driver.h"
+#include "data_plane/dpdk/driver/buffer_stack.h"
+#include "shared/packet/prefetch.h"
 
 namespace ipsecgw {
 namespace {
 
-constexpr std::size_t burst_size = 64;
+constexpr std::size_t burst_size = 128;
+constexpr std::size_t header_prefetch_distance = 24;
 constexpr std::uint32_t max_link_headers_size = RTE_ETHER_HDR_LEN + RTE_VLAN_HLEN;
 constexpr std::size_t mebibyte = std::size_t{1} << 20U;
 static_assert(RTE_PKTMBUF_HEADROOM >= device_headroom_size);
@@ -48,12 +51,11 @@ rte_mempool* create_pool(const DriverOptions& options, std::uint16_t first_port_
   // Without the flag no buffer spans two pages, so small pages would each hold only one.
   rte_mempool* pool = rte_mempool_create_empty(
       "frames", options.buffer_count, sizeof(rte_mbuf) + fields.mbuf_data_room_size,
-      RTE_MEMPOOL_CACHE_MAX_SIZE, sizeof(fields),
+      /*cache_size=*/0, sizeof(fields),
       is_for_dma && options.uses_huge_pages ? rte_eth_dev_socket_id(first_port_id) : SOCKET_ID_ANY,
       is_for_dma ? 0 : RTE_MEMPOOL_F_NO_IOVA_CONTIG);
   if (pool == nullptr) return nullptr;
-  // A stack returns the buffers that were used last, which are still in the caches.
-  rte_mempool_set_ops_byname(pool, "stack", nullptr);
+  rte_mempool_set_ops_byname(pool, register_buffer_stack(), nullptr);
   rte_pktmbuf_pool_init(pool, &fields);
   if (const int status = rte_mempool_populate_default(pool); status < 0) {
     rte_errno = -status;
@@ -123,18 +125,26 @@ class DpdkDriver final : public DeviceDriver {
     return problem.empty() ? problem : problem + sink.start_messages;
   }
 
-  // Beyond RTE_MAX_LCORE threads it fails, and the thread then uses the pool without a cache.
-  void register_thread() override { rte_thread_register(); }
+  void register_thread() override { create_thread_stack(); }
 
   std::size_t receive_frames(std::size_t port, std::uint16_t queue,
                              std::span<Frame> frames) override {
-    const auto [id, max_frame_size] = ports_[port];
+    const std::uint16_t id = ports_[port].id;
+    const std::uint32_t max_frame_size = ports_[port].max_frame_size;
+    BufferOrder& order = ports_[port].queues[queue].receive_order;
     std::array<rte_mbuf*, burst_size> mbufs;
     std::size_t frame_count = 0;
     while (frame_count < frames.size()) {
       const auto limit =
           static_cast<std::uint16_t>(std::min(burst_size, frames.size() - frame_count));
+      record_allocations(&order);
       const std::uint16_t count = rte_eth_rx_burst(id, queue, mbufs.data(), limit);
+      record_allocations(nullptr);
+      if (count == 0) break;
+      // The driver writes these headers in its next call. It touched them a whole ring ago.
+      order.remove_buffers(count, mbufs[count - 1]);
+      order.visit_next_buffers(
+          count, [](const void* buffer) { prefetch_line<PrefetchIntent::write>(buffer); });
       for (rte_mbuf* mbuf : std::span(mbufs).first(count)) {
         if (mbuf->nb_segs != 1 || mbuf->pkt_len > max_frame_size) [[unlikely]] {
           rte_pktmbuf_free(mbuf);
@@ -143,7 +153,6 @@ class DpdkDriver final : public DeviceDriver {
         Frame& frame = frames[frame_count++];
         set_buffer(mbuf, frame);
         frame.size = mbuf->pkt_len;
-        __builtin_prefetch(frame.data, /*rw=*/1);
       }
       // The vector functions of some drivers return at most 32 frames.
       if (count < std::min<std::uint16_t>(limit, 32)) break;
@@ -154,10 +163,22 @@ class DpdkDriver final : public DeviceDriver {
   std::size_t transmit_frames(std::size_t port, std::uint16_t queue,
                               std::span<const Frame> frames) override {
     std::array<rte_mbuf*, burst_size> mbufs;
+    // A driver first frees what has left: the previous call's frames, or as many as it now needs.
+    Queue& state = ports_[port].queues[queue];
+    state.transmit_order.visit_next_buffers(
+        std::max(frames.size(), std::exchange(state.transmitted_count, frames.size())),
+        [](const void* buffer) { prefetch_lines<2, PrefetchIntent::write>(buffer); });
+    take_freed_buffers();
+    // A header may have left the cache since its frame arrived, and drivers read both its lines.
+    const auto prefetch_header = [frames](std::size_t index) {
+      if (index < frames.size()) prefetch_lines<2, PrefetchIntent::write>(frames[index].buffer);
+    };
+    for (std::size_t index = 0; index < header_prefetch_distance; ++index) prefetch_header(index);
     std::size_t sent_count = 0;
     while (sent_count < frames.size()) {
       std::uint16_t count = 0;
       for (; count < burst_size && sent_count + count < frames.size(); ++count) {
+        prefetch_header(sent_count + count + header_prefetch_distance);
         const Frame& frame = frames[sent_count + count];
         rte_mbuf* mbuf = mbufs[count] = to_mbuf(frame);
         mbuf->data_off =
@@ -166,6 +187,10 @@ class DpdkDriver final : public DeviceDriver {
       }
       const std::uint16_t taken_count =
           rte_eth_tx_burst(ports_[port].id, queue, mbufs.data(), count);
+      state.transmit_order.add_buffers(
+          {reinterpret_cast<void**>(mbufs.data()), std::min(taken_count, count)});
+      const auto [freed_count, last_buffer] = take_freed_buffers();
+      state.transmit_order.remove_buffers(freed_count, last_buffer);
       sent_count += std::min(taken_count, count);
       if (taken_count != count) break;
     }
@@ -206,9 +231,15 @@ class DpdkDriver final : public DeviceDriver {
   }
 
  private:
+  struct alignas(cache_line_size) Queue {
+    BufferOrder receive_order;
+    BufferOrder transmit_order;
+    std::size_t transmitted_count = 0;  // In the previous call.
+  };
   struct Port {
     std::uint16_t id = 0;
     std::uint32_t max_frame_size = 0;
+    std::vector<Queue> queues;
   };
 
   static std::string describe_error(const std::string& operation, int error_number) {
@@ -226,7 +257,9 @@ class DpdkDriver final : public DeviceDriver {
       return describe_error("initialize DPDK", rte_errno);
     }
     for (const DeviceOptions& device : options.devices) {
-      Port port{.max_frame_size = device.mtu + max_link_headers_size};
+      Port port{.max_frame_size = device.mtu + max_link_headers_size,
+                .queues = std::vector(options.queue_count, Queue{BufferOrder(options.ring_size),
+                                                                 BufferOrder(options.ring_size)})};
       if (rte_eth_dev_get_port_by_name(device.name.c_str(), &port.id) != 0) {
         return "no driver has taken device " + device.name +
                (device.is_pci ? ": bind it to vfio-pci" : "");
@@ -238,7 +271,7 @@ class DpdkDriver final : public DeviceDriver {
       }
       if (std::string problem = start_port(port.id, device, options); !problem.empty())
         return problem;
-      ports_.push_back(port);
+      ports_.push_back(std::move(port));
     }
     return "";
   }
@@ -251,7 +284,7 @@ class DpdkDriver final : public DeviceDriver {
     if (max_queue_count < options.queue_count) {
       return "device " + device.name + " has " + std::to_string(max_queue_count) +
              " queues, but needs one for each of " + std::to_string(options.queue_count) +
-             " workers";
+             " packet threads";
     }
     rte_eth_conf configuration{};
     // The driver of a virtual device would only apply its own, lower limit.

@@ -637,8 +637,8 @@ TEST_F(KernelSteeringTest, IsIdleOnlyWhileAMapIsTooSmall) {
     return run_program(packet).action;
   };
   const TunnelCommitment commitment;
-  EXPECT_EQ(set_commitments(1, 250'000, &commitment), Action::steered);
-  EXPECT_EQ(set_commitments(250'001, 263'000, &commitment), Action::ignored);
+  EXPECT_EQ(set_commitments(1, 520'000, &commitment), Action::steered);
+  EXPECT_EQ(set_commitments(520'001, 525'000, &commitment), Action::ignored);
   EXPECT_EQ(set_commitments(1000, 2000, nullptr), Action::steered);
 }
 
@@ -652,7 +652,7 @@ TEST_F(KernelSteeringTest, RelaysOnlyTheNetworksWhoseRoutesDoNotFit) {
     return run_program(make_vxlan_packet(make_tenant_payload("10.1.0.1:1", /*vni=*/100))).action;
   };
   const NetworkValue value{};
-  EXPECT_EQ(set_routes(200, (1U << 20U) + 10, &value), Action::steered);
+  EXPECT_EQ(set_routes(200, (1U << 21U) + 10, &value), Action::steered);
   EXPECT_EQ(set_routes(100, 1, &value), Action::ignored);
   EXPECT_EQ(set_routes(200, 100, nullptr), Action::steered);
 }

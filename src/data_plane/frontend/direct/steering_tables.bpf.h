@@ -54,11 +54,12 @@ IPSECGW_DEFINE_ARRAY(targets, struct TargetPair, (1 << (32 - steering_spi_slot_b
 IPSECGW_DEFINE_ARRAY(workers, struct WorkerEntry, worker_slot_count);
 IPSECGW_DEFINE_ARRAY(cpu_states, struct SteeringCpuState, 1);  // The agent sets its size.
 IPSECGW_DEFINE_HASH(networks, __u32, struct NetworkEntry, 1 << 18);
-IPSECGW_DEFINE_HASH(network_values, struct NetworkKey, struct NetworkValue, 1 << 20);
+// A prefix takes at most one bucket and one group.
+IPSECGW_DEFINE_HASH(network_values, struct NetworkKey, struct NetworkValue, 1 << 21);
 // The networks of which network_values lacks an entry. The value is unused.
 IPSECGW_DEFINE_HASH(relayed_networks, __u32, __u32, 1 << 18);
-IPSECGW_DEFINE_HASH(commitments, __u32, struct CommitmentEntry, 1 << 18);
-IPSECGW_DEFINE_HASH(limits, __u32, struct TunnelLimits, 1 << 18);
+IPSECGW_DEFINE_HASH(commitments, __u32, struct CommitmentEntry, 1 << 19);
+IPSECGW_DEFINE_HASH(limits, __u32, struct TunnelLimits, 1 << 19);
 IPSECGW_DEFINE_HASH(accounts, __u32, struct SteeringAccount, 1 << 19);
 
 struct SteeringContext {

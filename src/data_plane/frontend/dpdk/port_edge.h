@@ -3,7 +3,7 @@
 
 #include "data_plane/dpdk/port_set.h"
 #include "data_plane/frontend/dpdk/edge_redirect.h"
-#include "data_plane/frontend/dpdk/port_steering.h"
+#include "data_plane/frontend/dpdk/steering_group.h"
 
 namespace ipsecgw {
 
@@ -17,7 +17,15 @@ class PortEdge {
                                                                 PacketThread& thread,
                                                                 PacketCounters& counters);
 
-  [[nodiscard]] PortSteering& get_steering() { return *steering_; }
+  ~PortEdge() { stop_threads(); }
+
+  [[nodiscard]] SteeringGroup& get_steering() { return *steering_; }
+  // Starts the threads of the queues after the first. Each discards its input after stall_timeout.
+  [[nodiscard]] Expected<void> start_threads(const FrontendConfig& config, Duration stall_timeout);
+  void stop_threads();
+  // Runs task on the last of those threads, after it has passed all others, or at once if there is
+  // none. Thread-safe.
+  void pass_through_threads(Task task, std::size_t first_index = 0);
   // From expiry_time on, a redirect leaves packets to another front end's, or else to the sockets.
   void set_lease(TimePoint expiry_time) {
     for (EdgeRedirect& redirect : redirects_) redirect.set_lease(expiry_time);
@@ -26,9 +34,16 @@ class PortEdge {
   [[nodiscard]] std::vector<Metric> collect_metrics() const { return ports_->collect_metrics(); }
 
  private:
+  struct SteeringThread {
+    PacketCounters counters;
+    PortSteering* steering = nullptr;
+    std::unique_ptr<PacketThread> thread;
+  };
+
+  std::deque<SteeringThread> threads_;
   std::unique_ptr<PortSet> ports_;
   std::vector<EdgeRedirect> redirects_;
-  std::optional<PortSteering> steering_;
+  std::optional<SteeringGroup> steering_;
 };
 
 }  // namespace ipsecgw

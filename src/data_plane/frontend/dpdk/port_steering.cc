@@ -1,5 +1,7 @@
 #include "data_plane/frontend/dpdk/port_steering.h"
 
+#include <shared_mutex>
+
 #include "data_plane/packet_io/direct/steered_header.h"
 #include "shared/packet/ip_forwarding.h"
 
@@ -12,6 +14,7 @@ namespace {
 struct SteeringContext {
   PortSteeringTable& table;
   ByteSpan payload;
+  const PortSteeringTable::Network* network = nullptr;  // As in Candidate.
 };
 
 IPSECGW_STEERING_INLINE int read_packet_bytes(const SteeringContext* context, __u32 offset,
@@ -22,9 +25,8 @@ IPSECGW_STEERING_INLINE int read_packet_bytes(const SteeringContext* context, __
 }
 
 IPSECGW_STEERING_INLINE const NetworkEntry* find_network_entry(SteeringContext* context,
-                                                               __u32 vni) {
-  const PortSteeringTable::Network* network = context->table.find_network(vni);
-  return network != nullptr ? &network->entry : nullptr;
+                                                               __u32 /*vni*/) {
+  return context->network != nullptr ? &context->network->entry : nullptr;
 }
 
 IPSECGW_STEERING_INLINE const NetworkValue* find_network_value(const SteeringContext* context,
@@ -46,7 +48,6 @@ IPSECGW_STEERING_INLINE int is_worker_live(const SteeringContext* context, __u32
   return context->table.is_worker_live(slot) ? 1 : 0;
 }
 
-constexpr Duration path_refresh_interval = 1s;
 static_assert(device_headroom_size >= FrameTemplate::max_size + sizeof(SteeredHeader));
 
 SteeringAddress read_steering_source(const PlainPacket& packet) {
@@ -55,55 +56,66 @@ SteeringAddress read_steering_source(const PlainPacket& packet) {
   return {read_big_endian<std::uint64_t>(bytes), read_big_endian<std::uint64_t>(bytes + 8)};
 }
 
+// Threads charge a meter without a lock. One that overwrites another's charge lets a packet more
+// pass.
+template <typename Value>
+Value load_shared_value(Value& value) {
+  return std::atomic_ref(value).load(std::memory_order_relaxed);
+}
+
+template <typename Value>
+void store_shared_value(Value& value, std::type_identity_t<Value> new_value) {
+  std::atomic_ref(value).store(new_value, std::memory_order_relaxed);
+}
+
 bool charge_packet_meter(std::int64_t& charged_time, std::uint32_t interval, std::int64_t time) {
-  if (interval == 0) return false;
-  MeterState meter{charged_time, INT64_MIN};
-  const int has_credit = charge_meter(&meter, {interval, 0}, steering_burst_nanoseconds,
-                                      {time, /*packet_count=*/1, /*byte_count=*/0, UINT64_MAX});
-  charged_time = meter.packets_charged_until;
-  return has_credit != 0;
+  MeterState meter{load_shared_value(charged_time), INT64_MIN};
+  if (interval == 0 ||
+      charge_meter(&meter, {interval, 0}, steering_burst_nanoseconds,
+                   {time, /*packet_count=*/1, /*byte_count=*/0, UINT64_MAX}) == 0) {
+    return false;
+  }
+  store_shared_value(charged_time, meter.packets_charged_until);
+  return true;
+}
+
+SteeringVerdict apply_policers(PortSteeringTable::Policers& policers, const SteeringPacket& packet,
+                               std::int64_t time) {
+  const SteeringClass traffic_class = get_steering_class(&packet, policers.limits.peer_address);
+  auto& [packets_charged_until, bytes_charged_until] = policers.meters[traffic_class];
+  std::array<MeterState, steering_class_count> meters{};
+  MeterState& meter = meters[traffic_class];
+  meter = {load_shared_value(packets_charged_until), load_shared_value(bytes_charged_until)};
+  const SteeringVerdict verdict =
+      apply_tunnel_limits(&policers.limits, meters.data(), &packet,
+                          {time, /*packet_count=*/1, packet.payload_size, UINT64_MAX});
+  if (verdict == verdict_accepted) {
+    store_shared_value(packets_charged_until, meter.packets_charged_until);
+    store_shared_value(bytes_charged_until, meter.bytes_charged_until);
+  }
+  return verdict;
 }
 
 }  // namespace
 
-PortSteering::PortSteering(const FrontendConfig& config, PortSides port_sides,
-                           LinkMemberId frontend, UdpSocket& link_socket, NextHopTable next_hops,
-                           PortQueue& queue, PacketCounters& counters,
-                           std::function<TimePoint()> read_time)
-    : read_time_(std::move(read_time)),
-      edge_(config.edge),
-      link_endpoint_(link_socket.get_local_endpoint()),
-      port_sides_(std::move(port_sides)),
+PortSteering::PortSteering(const Options& options, PortSteeringTable& table, PortQueue& queue,
+                           PacketCounters& counters, ExceptionHandler handle_exceptions)
+    : read_time_(options.read_time),
+      edge_(options.edge),
+      link_endpoint_(options.link_endpoint),
+      port_sides_(options.port_sides),
+      table_(table),
       queue_(queue),
       counters_(counters),
-      next_hops_(std::move(next_hops)),
-      link_output_(link_socket, next_hops_, queue, config.mtu),
-      table_(frontend, link_output_) {}
+      handle_exceptions_(std::move(handle_exceptions)),
+      unsent_flag_(queue.get_index() != 0 ? &table.add_fenced_queue() : nullptr) {}
 
-PacketThread::InputState PortSteering::poll_frames(PacketRouter& router, TimePoint current_time,
-                                                   bool is_stale) {
+PacketThread::InputState PortSteering::poll_frames(TimePoint current_time, bool is_stale) {
   using enum PacketThread::InputState;
-  PacketThread::InputState state = empty;
-  std::array<Frame, batch_size> storage;
-  // The ports take turns, so that a flood on one delays no other by more than a batch.
   for (std::size_t count = 0; count < max_batch_count; ++count) {
-    bool has_full_batch = false;
-    for (std::size_t port = 0; port < queue_.get_port_count(); ++port) {
-      const std::span<const Frame> frames = queue_.receive_frames(port, storage);
-      if (frames.empty()) continue;
-      state = drained;
-      has_full_batch |= frames.size() == batch_size;
-      if (is_stale) [[unlikely]] {
-        counters_.drops.count_drop(DropReason::thread_stalled, frames.size());
-        queue_.free_frames(frames);
-      } else {
-        handle_batch(port, frames, router, current_time);
-      }
-    }
-    queue_.flush_frames();
-    if (!has_full_batch) {
-      if (std::exchange(backlog_time_, {}) >= max_backlog_time) ++backlog_number_;
-      return state;
+    if (const std::size_t size = run_round(current_time, is_stale); size < batch_size) {
+      if (std::exchange(backlog_time_, {}) >= max_backlog_time) table_.end_backlog();
+      return count + size == 0 ? empty : drained;
     }
     const TimePoint round_start_time = std::exchange(current_time, read_time_());
     backlog_time_ += std::min(current_time - round_start_time, max_round_time);
@@ -111,13 +123,34 @@ PacketThread::InputState PortSteering::poll_frames(PacketRouter& router, TimePoi
   return backlogged;
 }
 
-TimePoint PortSteering::finish_iteration(TimePoint current_time) {
-  const bool is_flushed = queue_.flush_frames();
-  if (next_hops_.apply_updates(current_time) || current_time >= path_refresh_time_) {
-    path_refresh_time_ = current_time + path_refresh_interval;
-    table_.update_paths();
+// The ports take turns, so that a flood on one delays no other by more than a batch.
+std::size_t PortSteering::run_round(TimePoint current_time, bool is_stale) {
+  std::shared_lock lock(table_.get_lock(), std::defer_lock);
+  std::array<Frame, batch_size> storage;
+  std::size_t max_size = 0;
+  for (std::size_t port = 0; port < queue_.get_port_count(); ++port) {
+    const std::span<const Frame> frames = queue_.receive_frames(port, storage);
+    if (frames.empty()) continue;
+    max_size = std::max(max_size, frames.size());
+    if (is_stale) [[unlikely]] {
+      queue_.drop_frames(frames, DropReason::thread_stalled);
+      continue;
+    }
+    if (queue_.get_index() != 0 && !lock) lock.lock();
+    handle_batch(port, frames, current_time);
   }
-  return is_flushed ? TimePoint::max() : current_time + PortQueue::flush_retry_interval;
+  flush_frames();
+  return max_size;
+}
+
+bool PortSteering::flush_frames() {
+  const bool is_flushed = queue_.flush_frames();
+  if (unsent_flag_ != nullptr) unsent_flag_->store(!is_flushed, std::memory_order_release);
+  return is_flushed;
+}
+
+TimePoint PortSteering::finish_iteration(TimePoint current_time) {
+  return flush_frames() ? TimePoint::max() : current_time + PortQueue::flush_retry_interval;
 }
 
 PortSteering::Recipient PortSteering::find_recipient(const PlainPacket& packet,
@@ -149,15 +182,17 @@ bool PortSteering::charge_commitment(const SteeringPacket& packet, std::int64_t 
 
 bool PortSteering::take_backlog_allowance(TunnelIndex tunnel_index) {
   PortSteeringTable::Tunnel& tunnel = table_.get_tunnel(tunnel_index);
-  if (std::exchange(tunnel.backlog_number, backlog_number_) != backlog_number_)
-    tunnel.backlog_excess_count = 0;
-  if (tunnel.backlog_excess_count == backlog_excess_allowance) return false;
-  ++tunnel.backlog_excess_count;
+  const std::uint8_t number = table_.get_backlog_number();
+  const std::uint16_t count = load_shared_value(tunnel.backlog_number) == number
+                                  ? load_shared_value(tunnel.backlog_excess_count)
+                                  : 0;
+  if (count == backlog_excess_allowance) return false;
+  store_shared_value(tunnel.backlog_number, number);
+  store_shared_value(tunnel.backlog_excess_count, static_cast<std::uint16_t>(count + 1));
   return true;
 }
 
-bool PortSteering::steer_packet(Candidate& candidate, PacketRouter& router, TimePoint current_time,
-                                Frame& output) {
+bool PortSteering::steer_packet(Candidate& candidate, TimePoint current_time, Frame& output) {
   SteeringPacket& packet = candidate.packet;
   const PlainPacket& plain = candidate.plain;
   const Recipient recipient = packet.is_from_tenant != 0 ? vxlan : nat_t;
@@ -170,7 +205,7 @@ bool PortSteering::steer_packet(Candidate& candidate, PacketRouter& router, Time
   const SteeringContext context{table_};
   SteeringVerdict verdict = find_packet_worker(&context, &packet);
   if (verdict != verdict_accepted) [[unlikely]] {
-    drop_packet(candidate, verdict, router);
+    drop_packet(candidate, verdict);
     return false;
   }
   PortSteeringTable::Worker& worker = table_.get_worker(packet.worker_slot);
@@ -181,29 +216,28 @@ bool PortSteering::steer_packet(Candidate& candidate, PacketRouter& router, Time
     if (relay_limiter_.take_tokens(current_time) || charge_commitment(packet, time)) {
       defer_datagram(recipient, plain, candidate.buffer);
     } else {
-      drop_packet(candidate, verdict_above_fair_share, router);
+      drop_packet(candidate, verdict_above_fair_share);
     }
     return false;
   }
   if (table_.get_tunnel(packet.tunnel_index).has_limits) [[unlikely]] {
-    auto& [limits, meters] = table_.get_policers(packet.tunnel_index);
-    verdict = apply_tunnel_limits(&limits, meters.data(), &packet,
-                                  {time, /*packet_count=*/1, packet.payload_size, UINT64_MAX});
+    verdict = apply_policers(table_.get_policers(packet.tunnel_index), packet, time);
     if (verdict != verdict_accepted) {
-      drop_packet(candidate, verdict, router);
+      drop_packet(candidate, verdict);
       return false;
     }
   }
   const bool is_committed = charge_commitment(packet, time);
   if (!is_committed && backlog_time_ >= max_backlog_time &&
       !take_backlog_allowance(packet.tunnel_index)) [[unlikely]] {
-    drop_packet(candidate, verdict_above_fair_share, router);
+    drop_packet(candidate, verdict_above_fair_share);
     return false;
   }
   const std::uint32_t kind = recipient == vxlan ? steered_kind_tenant : steered_kind_esp;
   const std::uint32_t flags = is_committed ? 0 : steered_excess_flag;
   write_big_endian(payload.data(), kind << 24U | flags << 16U | packet.tunnel_index);
-  write_big_endian(&payload[offsetof(SteeredHeader, counter)], worker.counter++);
+  write_big_endian(&payload[offsetof(SteeredHeader, counter)],
+                   worker.take_counter(counter_ranges_[packet.worker_slot]));
   write_big_endian(&payload[offsetof(SteeredHeader, link_id)], worker.link_id);
   write_big_endian<NetworkUid>(&payload[offsetof(SteeredHeader, network_uid)], packet.network_uid);
   worker.headers.write_frame(payload, {}, output);
@@ -213,56 +247,62 @@ bool PortSteering::steer_packet(Candidate& candidate, PacketRouter& router, Time
 
 // One packet's lookups are a chain of cache misses. Each pass starts the loads of the next.
 [[gnu::flatten]] void PortSteering::handle_batch(std::size_t port, std::span<const Frame> frames,
-                                                 PacketRouter& router, TimePoint current_time) {
+                                                 TimePoint current_time) {
+  counter_ranges_.resize(table_.get_worker_slot_count());
   const MacAddress mac_address = queue_.get_interface(port).mac_address;
-  const PerEdgeSide<bool> sides = is_edge_open_ ? port_sides_[port] : PerEdgeSide<bool>{};
+  const PerEdgeSide<bool> sides = table_.is_edge_open() ? port_sides_[port] : PerEdgeSide<bool>{};
   std::size_t candidate_count = 0;
-  for (const Frame& frame : frames) {
-    Candidate& candidate = candidates_[candidate_count];
-    const ByteSpan bytes(frame.data, frame.size);
-    const Recipient recipient =
-        parse_plain_packet({frame.data, frame.size}, mac_address, candidate.plain)
-            ? find_recipient(candidate.plain, sides)
-            : kernel;
-    if (recipient == kernel) [[unlikely]] {
-      queue_.pass_to_kernel(port, frame,
-                            has_ip_destination(bytes, edge_.nat_t_endpoint.address) ||
-                                has_ip_destination(bytes, edge_.vxlan_endpoint.address),
-                            current_time);
-      continue;
-    }
-    const ByteSpan payload = candidate.plain.get_payload();
-    if ((recipient != nat_t && recipient != vxlan) || payload.size() < steering_esp_header_size)
-        [[unlikely]] {
-      defer_datagram(recipient, candidate.plain, frame.buffer);
-      continue;
-    }
-    __builtin_prefetch(frame.data - sizeof(SteeredHeader), /*rw=*/1);
-    if (recipient == vxlan) {
-      __builtin_prefetch(payload.data() + steering_vxlan_headers_size + steering_ipv4_header_size);
-      table_.prefetch_network(read_big_endian<Vni>(&payload[4]) >> 8U);
-    } else {
-      __builtin_prefetch(
-          &table_.get_tunnel(get_tunnel_index(read_big_endian<Spi>(payload.data()))));
-    }
-    candidate.buffer = frame.buffer;
-    candidate.packet = {.source = read_steering_source(candidate.plain),
-                        .size = static_cast<std::uint32_t>(payload.size()),
-                        .is_from_tenant = recipient == vxlan};
-    ++candidate_count;
-  }
+  // The new headers extend into the cache line before the frame.
+  visit_received_frames(
+      frames, -static_cast<std::ptrdiff_t>(cache_line_size), [&](const Frame& frame) {
+        Candidate& candidate = candidates_[candidate_count];
+        const ByteSpan bytes(frame.data, frame.size);
+        const Recipient recipient =
+            parse_plain_packet({frame.data, frame.size}, mac_address, candidate.plain)
+                ? find_recipient(candidate.plain, sides)
+                : kernel;
+        if (recipient == kernel) [[unlikely]] {
+          queue_.pass_to_kernel(port, frame,
+                                has_ip_destination(bytes, edge_.nat_t_endpoint.address) ||
+                                    has_ip_destination(bytes, edge_.vxlan_endpoint.address),
+                                current_time);
+          return;
+        }
+        const ByteSpan payload = candidate.plain.get_payload();
+        if ((recipient != nat_t && recipient != vxlan) || payload.size() < steering_esp_header_size)
+            [[unlikely]] {
+          defer_datagram(recipient, candidate.plain, frame.buffer);
+          return;
+        }
+        if (recipient == vxlan) {
+          table_.prefetch_network(read_vni(payload));
+        } else {
+          __builtin_prefetch(
+              &table_.get_tunnel(get_tunnel_index(read_big_endian<Spi>(payload.data()))));
+        }
+        candidate.buffer = frame.buffer;
+        candidate.packet = {.source = read_steering_source(candidate.plain),
+                            .size = static_cast<std::uint32_t>(payload.size()),
+                            .is_from_tenant = recipient == vxlan};
+        ++candidate_count;
+      });
   const std::span candidates = std::span(candidates_).first(candidate_count);
   for (Candidate& candidate : candidates) {
-    SteeringContext context{table_, candidate.plain.get_payload()};
+    if (candidate.packet.is_from_tenant == 0) continue;
+    candidate.network = table_.find_network(read_vni(candidate.plain.get_payload()));
+    if (candidate.network != nullptr) prefetch_lines<2>(candidate.network);
+  }
+  for (Candidate& candidate : candidates) {
+    SteeringContext context{table_, candidate.plain.get_payload(), candidate.network};
     candidate.verdict = find_packet_tunnel(&context, &candidate.packet);
     __builtin_prefetch(&table_.get_tunnel(candidate.packet.tunnel_index));
   }
-  has_traffic_ |= !candidates.empty();
+  if (!candidates.empty()) has_traffic_.store(true, std::memory_order_relaxed);
   std::size_t steered_count = 0;
   std::uint64_t tenant_count = 0;
   std::uint64_t byte_count = 0;
   for (Candidate& candidate : candidates) {
-    if (!steer_packet(candidate, router, current_time, output_frames_[steered_count])) continue;
+    if (!steer_packet(candidate, current_time, output_frames_[steered_count])) continue;
     ++steered_count;
     tenant_count += candidate.packet.is_from_tenant;
     byte_count += candidate.packet.size;
@@ -273,41 +313,38 @@ bool PortSteering::steer_packet(Candidate& candidate, PacketRouter& router, Time
   counters_.received_from_tenants.increment(tenant_count);
   counters_.steered_from_tenants.increment(tenant_count);
   counters_.received_bytes.increment(byte_count);
-  if (!finished_frames_.empty()) deliver_datagrams(router, current_time);
+  if (!dropped_frames_.empty()) {
+    queue_.free_frames(dropped_frames_);
+    dropped_frames_.clear();
+  }
+  if (!exceptions_.is_empty()) handle_exceptions_(exceptions_, current_time);
 }
 
 [[gnu::noinline]] void PortSteering::drop_packet(const Candidate& candidate,
-                                                 SteeringVerdict verdict, PacketRouter& router) {
+                                                 SteeringVerdict verdict) {
   (candidate.packet.is_from_tenant != 0 ? counters_.received_from_tenants
                                         : counters_.received_from_peers)
       .increment();
   counters_.drops.count_drop(to_drop_reason(verdict));
-  router.get_drop_accounts().count_verdict(candidate.packet, verdict);
-  finished_frames_.push_back({.buffer = candidate.buffer});
+  exceptions_.add_drop(candidate.packet, verdict);
+  dropped_frames_.push_back({.buffer = candidate.buffer});
 }
 
 [[gnu::noinline]] void PortSteering::defer_datagram(Recipient recipient, const PlainPacket& packet,
                                                     FrameBuffer* buffer) {
-  finished_frames_.push_back({.buffer = buffer});
-  if (!has_valid_checksum(packet)) return counters_.drops.count_drop(DropReason::invalid_checksum);
+  if (!has_valid_checksum(packet)) {
+    dropped_frames_.push_back({.buffer = buffer});
+    return counters_.drops.count_drop(DropReason::invalid_checksum);
+  }
   const std::array endpoints{&edge_.ike_endpoint, &edge_.nat_t_endpoint, &edge_.vxlan_endpoint,
                              &link_endpoint_};
-  datagrams_[recipient].push_back(
-      {.source = packet.get_source(),
-       .destination = {endpoints[recipient]->address, packet.destination_port},
-       .payload = packet.get_payload(),
-       .ds_field = get_ds_field({packet.ip, packet.ip_size})});
-}
-
-[[gnu::noinline]] void PortSteering::deliver_datagrams(PacketRouter& router,
-                                                       TimePoint current_time) {
-  if (!datagrams_[ike].empty()) router.handle_ike_datagrams(datagrams_[ike], current_time);
-  if (!datagrams_[nat_t].empty()) router.handle_nat_t_datagrams(datagrams_[nat_t], current_time);
-  if (!datagrams_[vxlan].empty()) router.handle_vxlan_datagrams(datagrams_[vxlan]);
-  if (!datagrams_[link].empty()) router.handle_link_segments(datagrams_[link]);
-  for (std::vector<ReceivedDatagram>& datagrams : datagrams_) datagrams.clear();
-  queue_.free_frames(finished_frames_);
-  finished_frames_.clear();
+  const IpAddress& address = endpoints[static_cast<std::size_t>(recipient)]->address;
+  exceptions_.add_datagram(recipient,
+                           {.source = packet.get_source(),
+                            .destination = {address, packet.destination_port},
+                            .payload = packet.get_payload(),
+                            .ds_field = get_ds_field({packet.ip, packet.ip_size})},
+                           buffer);
 }
 
 }  // namespace ipsecgw

@@ -1,8 +1,7 @@
-#include "data_plane/frontend/dpdk/port_steering.h"
-
 #include <gmock/gmock.h>
 
 #include "data_plane/dpdk/testing/memory_ports.h"
+#include "data_plane/frontend/dpdk/steering_group.h"
 #include "data_plane/packet_io/direct/aggregate.h"
 #include "data_plane/packet_io/link/link_reader.h"
 #include "data_plane/rate_control/overload_feedback.h"
@@ -31,10 +30,13 @@ struct SteeringPorts {
   TimePoint clock_time;
   Duration round_time{};
   PacketCounters port_counters;
-  MemoryPorts ports;
+  PacketCounters second_counters;
+  MemoryPorts ports{/*thread_count=*/2};
   PortQueue& queue = ports.set->add_queue(port_counters.drops);
   std::unique_ptr<UdpSocket> link_socket;
-  PortSteering steering;
+  SteeringGroup steering;
+  PortSteering& second_steering =
+      steering.add_queue(ports.set->add_queue(second_counters.drops), second_counters);
 };
 
 class PortSteeringTest : protected SteeringPorts, public ForwarderFixture {
@@ -82,14 +84,18 @@ class PortSteeringTest : protected SteeringPorts, public ForwarderFixture {
 
   // Returns the steered datagrams, as the workers' link ports read them.
   std::vector<Delivery> steer_frames(const std::vector<Bytes>& frames,
-                                     std::size_t port = MemoryPorts::outside_port) {
-    ports.driver->get_rings(port).incoming_frames.assign(frames.begin(), frames.end());
+                                     std::size_t port = MemoryPorts::outside_port,
+                                     std::uint16_t queue_index = 0) {
+    // It releases the table's lock, which this thread takes next.
+    std::ignore = steering.finish_iteration(time_);
+    ports.driver->get_rings(port, queue_index).incoming_frames.assign(frames.begin(), frames.end());
     clock_time = time_;
+    second_steering.poll_frames(time_, /*is_stale=*/false);
     steering.poll_frames(forwarder_.get_packet_router(), time_, /*is_stale=*/false);
     std::ignore = steering.finish_iteration(time_);
     std::vector<Delivery> deliveries;
-    for (Bytes& frame :
-         std::exchange(ports.driver->get_rings(MemoryPorts::internal_port).sent_frames, {})) {
+    for (Bytes& frame : std::exchange(
+             ports.driver->get_rings(MemoryPorts::internal_port, queue_index).sent_frames, {})) {
       PlainPacket packet;
       IPSECGW_CHECK(parse_plain_packet(frame, MemoryPorts::neighbor_mac, packet),
                     "a sent frame is malformed");
@@ -104,6 +110,10 @@ class PortSteeringTest : protected SteeringPorts, public ForwarderFixture {
                             Bytes(steered.ip_packet.begin(), steered.ip_packet.end())});
     }
     return deliveries;
+  }
+
+  std::vector<Delivery> steer_on_second_queue(const std::vector<Bytes>& frames) {
+    return steer_frames(frames, MemoryPorts::outside_port, /*queue_index=*/1);
   }
 
   [[nodiscard]] std::uint64_t get_kernel_count(std::size_t port) const {
@@ -196,7 +206,7 @@ TEST_F(PortSteeringTest, DropsOnlyHeavyTunnelsExcessWhileItCannotEmptyItsRings) 
   steering.get_mirror().set_commitment(1, &commitment);
   round_time = 1s;
   std::vector<Bytes> frames;
-  for (int count = 0; count < 1000; ++count)
+  for (int count = 0; count < 2000; ++count)
     frames.insert(frames.end(), {make_esp_frame(1), make_esp_frame(2)});
 
   frames.push_back(make_esp_frame(3));
@@ -204,7 +214,7 @@ TEST_F(PortSteeringTest, DropsOnlyHeavyTunnelsExcessWhileItCannotEmptyItsRings) 
   for (int repetition = 0; repetition < 2; ++repetition) {
     const std::vector<Delivery> deliveries = steer_frames(frames);
 
-    EXPECT_EQ(std::ranges::count(deliveries, 1, &Delivery::tunnel_index), 1000);
+    EXPECT_EQ(std::ranges::count(deliveries, 1, &Delivery::tunnel_index), 2000);
     EXPECT_EQ(std::ranges::count(deliveries, 2, &Delivery::tunnel_index),
               PortSteering::max_backlog_time / PortSteering::max_round_time *
                       PortSteering::batch_size / 2 +
@@ -228,6 +238,66 @@ TEST_F(PortSteeringTest, AppliesAWorkersLimitToOneTunnel) {
               1);
   EXPECT_EQ(steer_frames(std::vector(200, make_esp_frame(2))).size(), 200);
   EXPECT_GE(port_counters.drops.get_count(DropReason::worker_rate_limit), 99);
+}
+
+TEST_F(PortSteeringTest, QueuesShareACommitment) {
+  const TunnelCommitment commitment{.vni = 100, .peer_address = peer_.address, .inbound_rate = 320};
+  steering.get_mirror().set_commitment(1, &commitment);
+  const std::vector frames(200, make_esp_frame(1));
+  ASSERT_FALSE(steer_frames(frames).front().is_excess);
+
+  EXPECT_EQ(std::ranges::count(steer_on_second_queue(frames), true, &Delivery::is_excess), 200);
+}
+
+// steer_frames() fails if a worker takes a tenant's packet for a duplicate.
+TEST_F(PortSteeringTest, AnIdleQueueUsesNoCounterThatItsWorkerRefuses) {
+  const Bytes frame = make_vxlan_frame("198.51.100.2:5", 100, "10.1.2.3:1");
+  const std::vector frames(PortSteering::batch_size * 16, frame);
+  ASSERT_EQ(steer_on_second_queue({frame}).size(), 1);
+  for (std::size_t count = 0; count <= DuplicateFilter::window_size; count += frames.size()) {
+    ASSERT_EQ(steer_frames(frames).size(), frames.size());
+  }
+
+  EXPECT_EQ(steer_on_second_queue({frame}).size(), 1);
+}
+
+TEST_F(PortSteeringTest, TheForwarderGetsTheIkeAndTheCountsOfAnotherQueue) {
+  std::ignore = steering.collect_counts();
+  const std::uint64_t steered_count = port_counters.steered_from_peers.get_value();
+
+  steer_on_second_queue({make_udp_frame(peer_, config.edge.ike_endpoint, make_ike_header(1, 2)),
+                         make_esp_frame(1), make_esp_frame(9)});
+  run_for(10ms);
+
+  EXPECT_EQ(forwarder_.take_events().ike_datagrams.size(), 1);
+  EXPECT_TRUE(steering.collect_counts());
+  EXPECT_FALSE(steering.collect_counts());
+  EXPECT_EQ(port_counters.steered_from_peers.get_value(), steered_count + 1);
+  EXPECT_EQ(port_counters.drops.get_count(DropReason::unknown_tunnel), 1);
+}
+
+TEST_F(PortSteeringTest, TheInboxDropsWhatTheForwarderCannotTake) {
+  const Bytes ike = make_udp_frame(peer_, config.edge.ike_endpoint, make_ike_header(1, 2));
+
+  steer_on_second_queue(std::vector(SteeringExceptions::max_datagram_count + 5, ike));
+
+  EXPECT_EQ(second_counters.drops.get_count(DropReason::receive_buffer_full), 5);
+}
+
+TEST_F(PortSteeringTest, AFenceWaitsForTheTransmitRingOfAnotherQueue) {
+  MemoryDriver::Rings& rings = ports.driver->get_rings(MemoryPorts::internal_port, /*queue=*/1);
+  rings.free_slot_count = 0;
+  ASSERT_THAT(steer_on_second_queue({make_esp_frame(1)}), testing::IsEmpty());
+  SteeringMirror& mirror = steering.get_mirror();
+
+  mirror.start_fence();
+
+  EXPECT_FALSE(mirror.poll_fence(time_));
+  EXPECT_FALSE(mirror.poll_fence(time_ + 1s));
+  rings.free_slot_count = 1;
+  ASSERT_EQ(second_steering.finish_iteration(time_), TimePoint::max());
+  EXPECT_FALSE(mirror.poll_fence(time_ + 2s));
+  EXPECT_TRUE(mirror.poll_fence(time_ + 2s + 1ms));
 }
 
 }  // namespace

@@ -117,7 +117,8 @@ std::size_t get_tcp_packet_size(ByteSpan packet, const IpPacketInfo& info, std::
 }  // namespace
 
 [[gnu::flatten]] std::span<Packet> SteeredInput::read_datagrams(
-    std::span<const ReceivedDatagram> datagrams) {
+    std::span<const ReceivedDatagram>& input) {
+  const std::span datagrams = std::exchange(input, {});
   packets_.clear();
   rewritten_packets_.clear_packets();
   LinkReader& reader = link_.get_reader();
@@ -129,6 +130,10 @@ std::size_t get_tcp_packet_size(ByteSpan packet, const IpPacketInfo& info, std::
   for (std::size_t index = 0; index < datagrams.size(); ++index) {
     prefetch_headers(index + header_prefetch_distance);
     const ReceivedDatagram& datagram = datagrams[index];
+    if (!has_steered_header(datagram.payload)) [[unlikely]] {
+      input = datagrams.subspan(index);
+      break;
+    }
     const auto steered = reader.read_steered_datagram(datagram);
     if (!steered) [[unlikely]] {
       drops_.count_drop(steered.error(), count_packets({&datagram, 1}));

@@ -15,9 +15,10 @@ class SteeredInput {
   // Both arguments must outlive this object.
   SteeredInput(LinkPort& link, DropCounters& drops) : link_(link), drops_(drops) {}
 
+  // Removes the leading steered datagrams from input, and returns their packets.
   // Counts what it drops, and never writes to the payloads. The result is valid until the next
   // call, and may alias them.
-  [[nodiscard]] std::span<Packet> read_datagrams(std::span<const ReceivedDatagram> datagrams);
+  [[nodiscard]] std::span<Packet> read_datagrams(std::span<const ReceivedDatagram>& input);
 
  private:
   using Verdict = Expected<void, DropReason>;

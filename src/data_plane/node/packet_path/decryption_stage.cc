@@ -29,6 +29,22 @@ Expected<void, DropReason> check_router_error(const HostedTunnelSettings& settin
   return replace_router_address(error);
 }
 
+// With BGP, the selectors admit the errors of routers whose addresses the device does not announce.
+Expected<void, DropReason> handle_unrouted_source(const HostedTunnel& tunnel,
+                                                  esp::InnerPacket& packet) {
+  if (!tunnel.settings.has_bgp) return make_unexpected(DropReason::selector_mismatch);
+  if (replace_router_address(packet) && tunnel.is_source_allowed(packet.info.source) &&
+      !tunnel.leaves_inside_subnet(packet.info.source, packet.info.destination)) {
+    return {};
+  }
+  return make_unexpected(DropReason::no_source_route);
+}
+
+bool is_bgp_segment(const IpPacketInfo& info) {
+  return info.protocol == ip_protocol_tcp && !info.is_fragment &&
+         info.destination_port == bgp_tcp_port;
+}
+
 }  // namespace
 
 PacketResult DecryptionStage::decrypt_packet(HostedTunnel& tunnel, Packet& packet) {
@@ -94,8 +110,10 @@ PacketResult DecryptionStage::forward_packet(HostedTunnel& tunnel, const Install
       }
     }
   }
-  if (!tunnel.settings.routes.is_source_allowed(info.source, tunnel.index) ||
-      (tunnel.settings.has_selectors && tunnel.settings.is_excluded(info.destination))) {
+  if (!tunnel.is_source_allowed(info.source)) [[unlikely]] {
+    RETURN_IF_ERROR(handle_unrouted_source(tunnel, inner_packet));
+  }
+  if (tunnel.settings.has_selectors && tunnel.settings.is_excluded(info.destination)) {
     return make_unexpected(DropReason::selector_mismatch);
   }
   RETURN_IF_ERROR(decapsulate_ecn(bytes, packet.outer_ds_field));
@@ -119,6 +137,9 @@ std::optional<PacketResult> DecryptionStage::handle_inside_packet(HostedTunnel& 
   const auto& [bytes, info] = packet;
   for (const auto& [address, subnet] : tunnel.inside_addresses) {
     if (info.destination != address) continue;
+    if (tunnel.settings.has_bgp && subnet.contains(info.source) && is_bgp_segment(info)) {
+      return queue_host_packet(tunnel, bytes);
+    }
     const Bytes reply = subnet.contains(info.source) ? build_echo_reply(bytes, info) : Bytes();
     if (reply.empty()) return make_unexpected(DropReason::no_route);
     count_packet(tunnel, bytes.size());
@@ -169,11 +190,30 @@ bool DecryptionStage::send_error_to_peer(HostedTunnel& tunnel, const IcmpError& 
 
 void DecryptionStage::queue_reply(HostedTunnel& tunnel, ByteSpan reply) {
   if (!tunnel.icmp_error_limiter.take_tokens(context_.current_time)) return;
-  if (replies_.size() == max_reply_count) {
-    return context_.count_drop(tunnel, DropReason::ledger_backlog_full);
+  const auto result = hold_until_commit(tunnel, reply, ReplyKind::icmp);
+  if (!result) context_.count_drop(tunnel, result.error());
+}
+
+// The tunnel's limit comes first, so that one device cannot use up its tenant's.
+PacketResult DecryptionStage::queue_host_packet(HostedTunnel& tunnel, ByteSpan packet) {
+  if (!tunnel.host_packet_limiter.take_tokens(context_.current_time) ||
+      !tunnel.meters.tenant->host_packet_limiter.take_tokens(context_.current_time)) {
+    return make_unexpected(DropReason::host_rate_limit);
   }
+  RETURN_IF_ERROR(hold_until_commit(tunnel, packet, ReplyKind::shard));
+  const Bytes echo = tunnel.bgp_responder.answer_packet(packet, context_.current_time);
+  if (!echo.empty()) RETURN_IF_ERROR(hold_until_commit(tunnel, echo, ReplyKind::bgp_echo));
+  // The limits above bound it. As offered load, keepalives would keep an idle pool's load stored.
+  return 0;
+}
+
+Expected<void, DropReason> DecryptionStage::hold_until_commit(const HostedTunnel& tunnel,
+                                                              ByteSpan packet, ReplyKind kind) {
+  if (replies_.size() == max_reply_count) return make_unexpected(DropReason::ledger_backlog_full);
   replies_.push_back({context_.ledger.get_required_round(), tunnel.index,
-                      tunnel.ownership.get_acquired_epoch(), Bytes(reply.begin(), reply.end())});
+                      tunnel.ownership.get_acquired_epoch(), Bytes(packet.begin(), packet.end()),
+                      kind});
+  return {};
 }
 
 std::optional<DecryptionStage::Reply> DecryptionStage::pop_committed_reply() {

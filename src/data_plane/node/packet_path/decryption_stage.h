@@ -6,6 +6,9 @@
 
 namespace ipsecgw {
 
+// A packet for the shard is the device's own. The others go to the device.
+enum class ReplyKind : std::uint8_t { icmp, bgp_echo, shard };
+
 // Turns ESP into plaintext for the delivery stage: replay check, cipher, replay check, the ledger's
 // mark, selectors, peak rates, hop limit and MTU.
 class DecryptionStage {
@@ -14,13 +17,14 @@ class DecryptionStage {
   using DeliveryHandler =
       absl::FunctionRef<void(const esp::InnerPacket&, const DeliveryStage::Route&)>;
 
-  // An ICMP message to the peer. It waits for the mark of its cause, as a delivery does, or the
-  // next owner could answer a replay of that packet.
+  // An ICMP message to the peer, or a packet for the tunnel's shard. It waits for the mark of its
+  // cause, as a delivery does, or the next owner could answer or pass on a replay of that packet.
   struct Reply {
     LedgerRound round = 0;
     TunnelIndex tunnel_index = 0;
     Epoch epoch = 0;
     Bytes bytes;
+    ReplyKind kind = ReplyKind::icmp;
   };
 
   // Every argument must outlive this object.
@@ -66,7 +70,7 @@ class DecryptionStage {
 
   [[nodiscard]] PacketResult open_packet(HostedTunnel& tunnel, InstalledSa& sa, Packet& packet,
                                          const esp::ExpectedIcv* icv);
-  // Answers or drops a packet to an inside address. Otherwise returns nullopt.
+  // Answers, passes on or drops a packet to an inside address. Otherwise returns nullopt.
   [[nodiscard]] std::optional<PacketResult> handle_inside_packet(HostedTunnel& tunnel,
                                                                  const esp::InnerPacket& packet);
   // Returns nullopt if packet is to be delivered whole, and otherwise disposes of it.
@@ -76,6 +80,9 @@ class DecryptionStage {
   bool send_error_to_peer(HostedTunnel& tunnel, const IcmpError& error,
                           const esp::InnerPacket& cause);
   void queue_reply(HostedTunnel& tunnel, ByteSpan reply);
+  [[nodiscard]] PacketResult queue_host_packet(HostedTunnel& tunnel, ByteSpan packet);
+  [[nodiscard]] Expected<void, DropReason> hold_until_commit(const HostedTunnel& tunnel,
+                                                             ByteSpan packet, ReplyKind kind);
 
   StageContext& context_;
   DeliveryStage& delivery_;

@@ -41,7 +41,7 @@ PacketResult EncryptionStage::encrypt_packet(HostedTunnel& tunnel, const Packet&
     if (const auto result = enforce_limits(tunnel, *sa, packet, info)) return *result;
   }
   const OutboundState state = sa->prepare_outbound(context_.ledger);
-  if (state == OutboundState::ready) return send_packet(tunnel, *sa, bytes, info);
+  if (state == OutboundState::ready) return send_packet(tunnel, *sa, bytes, info, packet.is_bgp);
   if (state == OutboundState::exhausted) {
     return make_unexpected(DropReason::sequence_range_exhausted);
   }
@@ -67,14 +67,14 @@ void EncryptionStage::clamp_mss(HostedTunnel& tunnel, const InstalledSa& sa, Mut
 }
 
 PacketResult EncryptionStage::send_packet(HostedTunnel& tunnel, InstalledSa& sa, ByteSpan packet,
-                                          const IpPacketInfo& info) {
+                                          const IpPacketInfo& info, bool is_bgp) {
   ASSIGN_OR_RETURN(const MutableByteSpan output, copy_to_output(tunnel, sa, packet));
   const MutableByteSpan plaintext = output.subspan(sa.get_payload_offset(), packet.size());
-  decrement_hop_limit(plaintext);
+  if (!is_bgp) decrement_hop_limit(plaintext);
   if (is_tcp_syn(packet, info)) [[unlikely]]
     clamp_mss(tunnel, sa, plaintext, info);
   sa.encrypt_packet(plaintext, output, context_.cbc_jobs);
-  count_packet(tunnel, packet, output.size());
+  if (!is_bgp) count_packet(tunnel, packet, output.size());
   return packet.size();
 }
 

@@ -58,7 +58,7 @@ class EncryptionStage {
                                                            const Packet& packet,
                                                            const IpPacketInfo& info);
   [[nodiscard]] PacketResult send_packet(HostedTunnel& tunnel, InstalledSa& sa, ByteSpan packet,
-                                         const IpPacketInfo& info);
+                                         const IpPacketInfo& info, bool is_bgp);
 
   StageContext& context_;
   DeliveryStage& delivery_;

@@ -25,7 +25,9 @@ void FastEncryption::update_records(PacketVector entries) {
     __builtin_prefetch(newest_sa->outbound_record.tenant);
     newest_sa->outbound_record.frame_template.prefetch_packet_id();
     if (context_.frame_port == nullptr) tunnel.prefetch_state();
-    __builtin_prefetch(std::to_address(packet->bytes.end()));  // For the trailer.
+    if (packet->buffer_handle != nullptr) {  // For the trailer.
+      prefetch_line<PrefetchIntent::write>(std::to_address(packet->bytes.end()));
+    }
   }
 }
 

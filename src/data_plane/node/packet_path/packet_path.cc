@@ -61,6 +61,7 @@ void PacketPath::run_fast_path(std::span<Packet> packets) {
   for (Packet& packet : packets) {
     const auto is_esp = static_cast<std::size_t>(packet.is_esp);
     packet.arrival_time = enforcer_.take_arrival_time();
+    tunnels_.prefetch_cached_sa(packet.tunnel_index);
     inbound[inbound_count].packet = outbound[outbound_count].packet = &packet;
     inbound_count += is_esp;
     outbound_count += 1 - is_esp;
@@ -198,11 +199,36 @@ void PacketPath::resume_unless_acquiring(TunnelIndex index) {
 void PacketPath::handle_commit() {
   while (const auto index = encryption_.pop_unblocked_tunnel()) resume_unless_acquiring(*index);
   while (const auto reply = decryption_.pop_committed_reply()) {
-    const HostedTunnel* tunnel = tunnels_.find_tunnel(reply->tunnel_index);
+    HostedTunnel* tunnel = tunnels_.find_tunnel(reply->tunnel_index);
     if (tunnel == nullptr || tunnel->ownership.get_acquired_epoch() != reply->epoch) continue;
-    const Packet packet = make_generated_packet(*tunnel, reply->bytes);
-    readmit_packets(tunnel->index, {&packet, 1});
+    if (reply->kind == ReplyKind::shard) {
+      proto::HostPacket& packet = host_packets_.emplace_back();
+      packet.set_tunnel_index(tunnel->index);
+      packet.set_tunnel_uid(tunnel->uid);
+      packet.set_ip_packet(copy_to_string(reply->bytes));
+      packet.set_controller_unix_milliseconds(
+          tunnel->bgp_responder.get_controller_unix_milliseconds());
+    } else {
+      send_generated_packet(*tunnel, reply->bytes, reply->kind == ReplyKind::bgp_echo);
+    }
   }
+}
+
+void PacketPath::send_host_packet(const proto::HostPacket& packet, TimePoint current_time) {
+  HostedTunnel* tunnel = tunnels_.find_tunnel(packet.tunnel_index());
+  if (tunnel == nullptr || tunnel->uid != packet.tunnel_uid()) {
+    return context_.counters.drops.count_drop(DropReason::unknown_tunnel);
+  }
+  context_.current_time = current_time;
+  tunnel->bgp_responder.record_controller_packet(packet.controller_unix_milliseconds());
+  send_generated_packet(*tunnel, as_byte_span(packet.ip_packet()), /*is_bgp=*/true);
+}
+
+void PacketPath::send_generated_packet(HostedTunnel& tunnel, ByteSpan bytes, bool is_bgp) {
+  if (!tunnel.egress.select_frontend()) return context_.count_drop(tunnel, DropReason::no_frontend);
+  Packet packet = make_generated_packet(tunnel, bytes);
+  packet.is_bgp = is_bgp;
+  readmit_packets(tunnel.index, {&packet, 1});
 }
 
 void PacketPath::finish_egress_switch(TunnelIndex index) {

@@ -20,6 +20,7 @@
 #include "data_plane/node/node_options.h"
 #include "data_plane/node/packet_path/fast_decryption.h"
 #include "data_plane/node/packet_path/fast_encryption.h"
+#include "proto/host_packet.pb.h"
 
 namespace ipsecgw {
 
@@ -42,6 +43,12 @@ class PacketPath {
   // Returns the acquiring tunnels whose first packet has arrived since the last call.
   [[nodiscard]] std::vector<TunnelIndex> take_paused_tunnels() {
     return std::exchange(paused_tunnels_, {});
+  }
+  // Encrypts a packet from the tunnel's shard.
+  void send_host_packet(const proto::HostPacket& packet, TimePoint current_time);
+  // Returns the packets for shards whose marks have committed since the last call.
+  [[nodiscard]] std::vector<proto::HostPacket> take_host_packets() {
+    return std::exchange(host_packets_, {});
   }
   // reports is a list of PathMtuReport.
   void add_path_mtu_reports(ByteSpan reports) { context_.path_mtus.add_reports(reports); }
@@ -79,6 +86,7 @@ class PacketPath {
   void classify_packets();
   void admit_packet(HostedTunnel& tunnel, Packet& packet);
   void readmit_packets(TunnelIndex index, std::span<const Packet> packets);
+  void send_generated_packet(HostedTunnel& tunnel, ByteSpan bytes, bool is_bgp);
   [[nodiscard]] PacketResult dispatch_packet(HostedTunnel& tunnel, Packet& packet);
   [[nodiscard]] PacketResult pause_packet(HostedTunnel& tunnel, const Packet& packet);
   [[nodiscard]] PacketResult return_late_packet(const HostedTunnel& tunnel, const Packet& packet);
@@ -100,6 +108,7 @@ class PacketPath {
   std::vector<Packet*> exceptions_;  // The input of the stages.
   std::vector<ClassifiedPacket> batch_;
   std::vector<TunnelIndex> paused_tunnels_;
+  std::vector<proto::HostPacket> host_packets_;
 };
 
 }  // namespace ipsecgw

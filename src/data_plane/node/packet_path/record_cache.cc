@@ -8,7 +8,7 @@ namespace {
 
 // Whether the selectors of an SA and the routes to VTEPs are the only rules on addresses.
 bool has_only_basic_rules(const HostedTunnelSettings& settings) {
-  return !settings.has_inside_addresses && !settings.has_selectors;
+  return !settings.has_inside_addresses && !settings.has_selectors && !settings.service_address;
 }
 
 }  // namespace
@@ -37,7 +37,8 @@ bool RecordCache::build_inbound_record(InstalledSa& sa) {
   record.tenant = tunnel.meters.tenant.get();
   record.sources = {};
   const TenantRoutes::Route* route = settings.routes.get_only_route();
-  if (route == nullptr || !has_only_basic_rules(settings) || settings.routes.has_tunnel_routes()) {
+  if (route == nullptr || !has_only_basic_rules(settings) || settings.routes.has_tunnel_routes() ||
+      tunnel.sas.has_wide_selectors()) {
     return true;
   }
   // Without tunnel routes, no packet within the route is a transit packet.

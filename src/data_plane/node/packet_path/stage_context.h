@@ -11,7 +11,8 @@
 
 namespace ipsecgw {
 
-// The inner size for which the tunnel is charged. It is 0 for ESP that is not authenticated yet.
+// The inner size for which the tunnel is charged. It is 0 for ESP that is not authenticated yet,
+// and for a BGP segment.
 using PacketResult = Expected<std::size_t, DropReason>;
 
 // A relaying front end has checked the source of its tenant packets.

@@ -61,6 +61,7 @@ void NodeCluster::send_to_edge(std::vector<SentEdgeDatagram> datagrams) {
 
 void NodeCluster::handle_message(const Member& sender, const proto::ControlMessage& message) {
   if (message.has_node_status()) node_statuses[sender.incarnation] = message.node_status();
+  std::ranges::copy(message.host_packets().packets(), std::back_inserter(host_packets));
   if (message.has_node_demand()) {
     node_demands[to_owner_id(message.node_demand().owner())] = message.node_demand();
   }

@@ -89,6 +89,7 @@ class NodeCluster {
   std::map<IncarnationId, proto::NodeStatus> node_statuses;
   std::map<WorkerId, std::map<TunnelIndex, proto::TunnelStatus>> tunnel_statuses;
   std::map<OwnerId, proto::NodeDemand> node_demands;
+  std::vector<proto::HostPacket> host_packets;  // All that it has received.
 
  private:
   void send_to_edge(std::vector<SentEdgeDatagram> datagrams);

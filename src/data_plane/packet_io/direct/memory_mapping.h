@@ -9,7 +9,7 @@
 
 namespace ipsecgw {
 
-// Owns memory that this process shares with the kernel.
+// Owns a memory mapping.
 class MemoryMapping {
  public:
   [[nodiscard]] static Expected<MemoryMapping> create(int descriptor, std::size_t size,
@@ -17,6 +17,13 @@ class MemoryMapping {
                                                       off_t offset = 0) {
     void* data = mmap(nullptr, size, protection, MAP_SHARED, descriptor, offset);
     if (data == MAP_FAILED) return make_system_error(fmt::format("map {} shared bytes", size));
+    return MemoryMapping({static_cast<std::uint8_t*>(data), size});
+  }
+
+  // Returns private memory, of which only the pages that have been written are resident.
+  [[nodiscard]] static Expected<MemoryMapping> create_anonymous(std::size_t size) {
+    void* data = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (data == MAP_FAILED) return make_system_error(fmt::format("map {} private bytes", size));
     return MemoryMapping({static_cast<std::uint8_t*>(data), size});
   }
 

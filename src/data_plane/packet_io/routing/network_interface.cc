@@ -34,6 +34,10 @@ Expected<ifreq> query_interface(const std::string& name, unsigned command, void*
 }
 
 std::optional<std::uint64_t> read_link_speed(const std::string& name) {
+  // A veth pair always reports 10 Gbit/s. It has no wire, and costs only CPU time.
+  ethtool_drvinfo driver{.cmd = ETHTOOL_GDRVINFO};
+  if (query_interface(name, SIOCETHTOOL, &driver) && std::string_view(driver.driver) == "veth")
+    return std::nullopt;
   ethtool_cmd settings{.cmd = ETHTOOL_GSET};
   if (!query_interface(name, SIOCETHTOOL, &settings)) return std::nullopt;
   const std::uint32_t megabits = ethtool_cmd_speed(&settings);

@@ -36,8 +36,8 @@ struct InterfaceAddress {
 [[nodiscard]] Expected<std::string> find_interface_name(const IpAddress& address);
 
 // Returns the lower of the link's speed and the rate of a root tbf qdisc, in bits per second, or
-// nullopt if there is neither. Loopback, most virtual network cards and a card without a carrier
-// report no speed.
+// nullopt if there is neither. Loopback, veth, most virtual network cards and a card without a
+// carrier report no speed.
 [[nodiscard]] std::optional<std::uint64_t> read_interface_speed(const std::string& name);
 
 // Each of these three inspects the ports below a VLAN, a bond or a bridge.

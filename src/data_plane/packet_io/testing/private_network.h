@@ -13,7 +13,8 @@ class PrivateNetwork {
   PrivateNetwork();
   ~PrivateNetwork();
 
-  // Runs script with `sh -e` in the calling thread's namespace, and aborts if it fails.
+  // Runs script with `sh -e` in the calling thread's namespace, and aborts if it fails. Returns
+  // once the namespace's global IPv6 addresses are usable.
   static void run_commands(const std::string& script);
 
  private:

@@ -1,0 +1,1 @@
+ipsecgw_add_module(bgp DEPENDS ipsecgw_packet TEST_DEPENDS ipsecgw_peer)

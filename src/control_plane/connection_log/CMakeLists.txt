@@ -1,0 +1,1 @@
+ipsecgw_add_module(connection_log DEPENDS ipsecgw_store TEST_DEPENDS ipsecgw_store_testing)

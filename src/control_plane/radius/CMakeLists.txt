@@ -1,0 +1,1 @@
+ipsecgw_add_module(radius DEPENDS ipsecgw_crypto ipsecgw_packet ipsecgw_store)
