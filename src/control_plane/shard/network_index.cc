@@ -42,6 +42,10 @@ NetworkIndex::NetworkIndex(const ClusterState& state, NestedChangeHandler handle
       state.networks.add_listener([this](Vni vni, const auto* /*previous*/, const auto* current) {
         handle_network_change(vni, current);
       }),
+      // A deleted endpoint leaves no revision, and specs must lose its pools.
+      state.endpoints.add_listener([this](Vni vni, const auto* /*previous*/, const auto* current) {
+        if (current == nullptr && network_tunnels_.contains(vni)) mark_network_tunnels(vni);
+      }),
       state.tunnels.watch_entries(
           [this](TunnelIndex /*index*/, const auto* previous, const auto* current) {
             handle_tunnel_change(previous, current);
@@ -93,13 +97,19 @@ void NetworkIndex::fill_network(const TunnelRecords& records, proto::TunnelSpec&
   network.set_tenant(record.tenant());
   network.set_gateway_mac(record.gateway_mac());
   network.set_frontend_group(record.frontend_group());
-  network.set_allows_transit(record.allows_transit());
+  network.set_allows_transit(record.allows_transit() && !has_excluded_former_lease(records));
   // Transit, BGP and an endpoint's routes widen the selectors of child SAs. Selectors that follow
-  // the routes exclude no route.
-  if ((record.allows_transit() || records.tunnel.record.has_remote_session() ||
-       has_bgp(records.tunnel.record)) &&
-      !record.selectors().empty()) {
+  // the routes exclude no route, but may exclude an address pool.
+  const proto::RemoteEndpointRecord* endpoint = state_.endpoints.find_record(record.vni());
+  if (endpoint != nullptr && has_transit_selectors(records) && !has_bgp(records.tunnel.record)) {
+    *spec.mutable_address_pools() = endpoint->address_pools();
+    for (const IpPrefix& prefix : list_selector_prefixes(record))
+      *network.add_selectors() = to_proto(prefix);
+  } else if (record.allows_transit() || records.tunnel.record.has_remote_session() ||
+             has_bgp(records.tunnel.record)) {
     *network.mutable_selectors() = record.selectors();
+  }
+  if (!network.selectors().empty()) {
     for (const auto& [address, subnet] : list_inside_addresses(records.tunnel.record)) {
       *network.add_selectors() =
           to_proto(IpPrefix{address, static_cast<std::uint8_t>(address.get_bit_count())});
@@ -125,6 +135,25 @@ void NetworkIndex::fill_network(const TunnelRecords& records, proto::TunnelSpec&
       })) {
     *spec.mutable_tunnel_routes() = get_version(records.network, proto::ROUTE_TABLE_KIND_TUNNEL);
   }
+}
+
+std::vector<IpPrefix> NetworkIndex::list_selector_prefixes(
+    const proto::NetworkRecord& network) const {
+  const auto entry = selectors_.find(network.vni());
+  return entry != selectors_.end() ? entry->second.prefixes : ike::list_selector_prefixes(network);
+}
+
+bool NetworkIndex::has_excluded_former_lease(const TunnelRecords& records) const {
+  if (!records.tunnel.record.has_remote_session()) return false;
+  const auto* endpoint = state_.endpoints.find_record(records.network.record.vni());
+  if (endpoint == nullptr) return false;
+  return absl::c_any_of(records.tunnel.record.remote_prefixes(), [&](const proto::IpPrefix& lease) {
+    const auto contains_lease = [&](const IpPrefix& prefix) {
+      return prefix.contains(to_ip_address(lease.address()));
+    };
+    return std::ranges::none_of(endpoint->address_pools(), contains_lease, to_ip_prefix) &&
+           std::ranges::none_of(list_selector_prefixes(records.network.record), contains_lease);
+  });
 }
 
 std::optional<proto::RouteTableUpdate> NetworkIndex::create_update(

@@ -54,6 +54,12 @@ class NetworkIndex {
     Revision summary_revision = 0;  // When office_summaries was last computed.
   };
 
+  [[nodiscard]] std::vector<IpPrefix> list_selector_prefixes(
+      const proto::NetworkRecord& network) const;
+  // Whether a laptop's address is outside the selectors, and no longer in a pool. The offices'
+  // specs name only the present pools, so that laptop's own spec forbids transit.
+  [[nodiscard]] bool has_excluded_former_lease(const TunnelRecords& records) const;
+
   void handle_network_change(Vni vni, const Stored<proto::NetworkRecord>* network);
   void handle_tunnel_change(const Stored<proto::TunnelRecord>* previous,
                             const Stored<proto::TunnelRecord>* current);

@@ -215,6 +215,53 @@ TEST_F(NetworkIndexTest, SpecOfALaptopHasTheConfiguredSelectors) {
   EXPECT_THAT(format_prefixes(get_spec(1).network().selectors()), ElementsAre("10.2.0.0/25"));
 }
 
+class TransitPoolTest : public NetworkIndexTest {
+ protected:
+  TransitPoolTest() {
+    set_routes({{0, 1}});
+    proto::NetworkRecord network = *state.networks.find_record(vni);
+    network.set_allows_transit(true);
+    put_record(state.networks, vni, network);
+    set_pool("10.9.0.0/24");
+  }
+
+  void set_pool(std::string_view pool) {
+    proto::RemoteEndpointRecord endpoint;
+    endpoint.set_vni(vni);
+    endpoint.set_tenant(state.networks.find_record(vni)->tenant());
+    *endpoint.add_address_pools() = to_proto(IpPrefix::parse(pool).value());
+    put_record(state.endpoints, vni, endpoint);
+    loop.run_for(1ms);
+  }
+};
+
+TEST_F(TransitPoolTest, SpecOfAnOfficeHasThePoolsAndTheSelectorsWhileTheEndpointExists) {
+  const proto::TunnelSpec spec = get_spec(1);
+  EXPECT_THAT(format_prefixes(spec.address_pools()), ElementsAre("10.9.0.0/24"));
+  EXPECT_THAT(format_prefixes(spec.network().selectors()), ElementsAre("10.2.0.0/24"));
+  notified_tunnels_.clear();
+
+  delete_record(state.endpoints, vni);
+  loop.run_for(1ms);
+
+  EXPECT_THAT(notified_tunnels_, testing::Contains(1));
+  EXPECT_GT(get_spec(1).revision(), spec.revision());
+  EXPECT_THAT(get_spec(1).address_pools(), IsEmpty());
+}
+
+TEST_F(TransitPoolTest, LaptopWithAnAddressOfAFormerPoolHasNoTransit) {
+  proto::TunnelRecord tunnel = *state.tunnels.find_record(1);
+  tunnel.mutable_remote_session()->set_user("alice");
+  *tunnel.mutable_remote_prefixes(0) = to_proto(IpPrefix::parse("10.9.0.1/32").value());
+  put_record(state.tunnels, tunnel.index(), tunnel);
+  loop.run_for(1ms);
+  EXPECT_TRUE(get_spec(1).network().allows_transit());
+
+  set_pool("10.8.0.0/24");
+
+  EXPECT_FALSE(get_spec(1).network().allows_transit());
+}
+
 TEST_F(NetworkIndexTest, SpecNamesTheAddressesOfOtherOfficesAndOfLaptops) {
   const Revision first_revision = get_spec(1).revision();
   add_tunnel(2, "10.7.0.0/24");

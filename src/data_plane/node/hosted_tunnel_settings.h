@@ -13,9 +13,11 @@ struct HostedTunnelSettings {
     return (allows_transit && !routes.is_behind_vtep(destination)) ||
            service_address == destination;
   }
-  // Whether address is behind a VTEP and outside the network's selectors. Requires has_selectors.
+  // Whether address is outside the network's selectors, and behind a VTEP or a laptop's. A tunnel
+  // with BGP gets routes to the pools whatever the selectors. Requires has_selectors.
   [[nodiscard]] bool is_excluded(const IpAddress& address) const {
-    return !is_within(selectors, address) && routes.is_behind_vtep(address);
+    return !is_within(selectors, address) &&
+           (routes.is_behind_vtep(address) || (!has_bgp && is_in_address_pool(address)));
   }
   // Whether address may be that of a host behind a VTEP or behind any tunnel of the network.
   [[nodiscard]] bool may_be_assigned(const IpAddress& address) const {

@@ -93,6 +93,12 @@ class ShardCluster {
     table.add_put(transaction, key, record);
     apply_unconditionally(std::move(transaction));
   }
+  template <typename Key, typename Record>
+  void delete_record(const Table<Key, Record>& table, const Key& key) {
+    Transaction transaction;
+    table.add_delete(transaction, key);
+    apply_unconditionally(std::move(transaction));
+  }
 
   VirtualEventLoop loop;
   MemoryStore store;

@@ -83,5 +83,32 @@ TEST(TransitSelectorsTest, RouteOutsideTheNetworksSelectorsCarriesNothing) {
   EXPECT_EQ(cluster.edge.peer_datagrams.size(), 2U);
 }
 
+// The child SA admits 10.2.0.0/24, as if another office had that prefix. No route has the pool.
+TEST(TransitSelectorsTest, PoolOutsideTheNetworksSelectorsCarriesNothing) {
+  NodeCluster cluster;
+  proto::TunnelSpec& spec = *cluster.command.mutable_spec();
+  spec.mutable_network()->set_allows_transit(true);
+  *spec.mutable_network()->add_selectors() = to_proto(make_prefix("10.2.0.0/26"));
+  *spec.mutable_network()->add_selectors() = to_proto(make_prefix("10.2.0.128/27"));
+  *spec.add_address_pools() = to_proto(make_prefix("10.2.0.128/26"));
+  cluster.place_tunnel(cluster.get_worker(0));
+  esp::SequenceNumber sequence_number = 0;
+
+  for (const auto& [host, expected_drop_count] :
+       {std::pair{"10.2.0.129:53", 0U}, {"10.2.0.193:53", 0U}, {"10.2.0.161:53", 2U}}) {
+    cluster.frontends[0].steer_packet(
+        make_esp_record(), make_esp_packet(cluster.command.sa_set().child_sas(0), ++sequence_number,
+                                           make_udp_packet("10.1.0.1:9", host, 100)));
+    cluster.frontends[0].steer_packet(make_tenant_record(),
+                                      make_udp_packet(host, "10.1.0.1:9", 100));
+    cluster.loop.run_for(50ms);
+    EXPECT_EQ(cluster.get_drop_count(cluster.get_worker(0), DropReason::selector_mismatch),
+              expected_drop_count);
+  }
+
+  EXPECT_EQ(cluster.edge.transit_datagrams.size(), 2U);
+  EXPECT_EQ(cluster.edge.peer_datagrams.size(), 2U);
+}
+
 }  // namespace
 }  // namespace ipsecgw
