@@ -27,6 +27,13 @@ TEST_F(ApiServiceTest, HistoryKeepsAPeakThatHasLeftTheShorterRange) {
 
 class MonitoringTest : public ApiServiceTest {
  protected:
+  MonitoringTest() { recorder_->set_lease(lease_); }
+
+  void restart_recorder() {
+    recorder_.emplace(controller_.context);
+    recorder_->set_lease(lease_);
+  }
+
   void drain_nodes(const std::vector<std::string>& names) {
     ASSERT_EQ(send_request("POST", "/v1/nodes/drain", {{"nodes", names}}).status, HttpStatus::ok);
     loop.run_for(1s);
@@ -44,7 +51,7 @@ class MonitoringTest : public ApiServiceTest {
 
   Lease lease_{1, {"absent key"}};
   MemberRoster roster_{controller_.context, lease_};
-  std::optional<TransferRecorder> recorder_{std::in_place, controller_.context, lease_};
+  std::optional<TransferRecorder> recorder_{std::in_place, controller_.context};
 };
 
 TEST_F(MonitoringTest, TransfersOmitAFirstPlacementAndListAMove) {
@@ -68,7 +75,7 @@ TEST_F(MonitoringTest, TransfersContinueAcrossTakeoversAndKeepTheLatestGroups) {
   post_json(tunnels_path, make_tunnel());
   loop.run_for(1s);
   for (int count = 0; count < 110; ++count) {
-    if (count % 7 == 0) recorder_.emplace(controller_.context, lease_);
+    if (count % 7 == 0) restart_recorder();
     post_json(office_path + "/move");
     loop.run_for(3s);
   }
@@ -80,6 +87,42 @@ TEST_F(MonitoringTest, TransfersContinueAcrossTakeoversAndKeepTheLatestGroups) {
   EXPECT_EQ(get_json("/v1/pool/transfers/10")["status"], 404);
   send_request("DELETE", office_path);
   EXPECT_EQ(get_json("/v1/pool/transfers/11")["tunnels"], Json::array());
+}
+
+TEST_F(MonitoringTest, SuccessorStoresEachTransferThatTheSchedulerHasNotStoredOnce) {
+  post_json(tunnels_path, make_tunnel());
+  loop.run_for(1s);
+  TransferRecorder successor(controller_.context);
+  for (int count = 0; count < 3; ++count) {
+    if (count == 1) recorder_.reset();
+    post_json(office_path + "/move");
+    loop.run_for(3s);
+  }
+  ASSERT_EQ(get_json("/v1/pool/transfers")["transfers"].size(), 1);
+
+  successor.set_lease(lease_);
+  loop.run_for(3s);
+
+  const Json transfers = get_json("/v1/pool/transfers")["transfers"];
+  ASSERT_EQ(transfers.size(), 3);
+  for (const Json& transfer : transfers) EXPECT_EQ(transfer["tunnel_count"], 1);
+}
+
+TEST_F(MonitoringTest, TransferSurvivesTheRestartOfEveryController) {
+  post_json(tunnels_path, make_tunnel());
+  loop.run_for(1s);
+  recorder_.reset();
+  const Json target = post_json(office_path + "/move")["node"];
+
+  for (int count = 0; count < 2; ++count) {
+    restart_recorder();
+    loop.run_for(3s);
+
+    const Json transfers = get_json("/v1/pool/transfers")["transfers"];
+    ASSERT_EQ(transfers.size(), 1);
+    EXPECT_EQ(transfers[0]["tunnel_count"], 1);
+    EXPECT_EQ(transfers[0]["target_nodes"], Json::array({target}));
+  }
 }
 
 TEST_F(MonitoringTest, FailedNodeStaysUntilItIsForgottenButADrainedOneDoesNot) {

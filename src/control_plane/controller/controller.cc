@@ -156,6 +156,7 @@ void Controller::start_scheduler(const Lease& lease) {
   scheduler_.emplace(context_, lease, failure_timeout_, scheduler_standby_,
                      admin_client_.get_responses(), provisioner_,
                      std::bind_front(&ShardHost::accept_sign_in, &shard_host_));
+  transfer_recorder_.set_lease(lease);
 }
 
 void Controller::set_peers(const std::set<IncarnationId>& peers) {
@@ -169,6 +170,7 @@ void Controller::set_peers(const std::set<IncarnationId>& peers) {
 void Controller::stop_scheduler() {
   log_warning("lost the scheduler lease");
   scheduler_.reset();
+  transfer_recorder_.set_lease(std::nullopt);
 }
 
 }  // namespace ipsecgw

@@ -16,6 +16,7 @@
 #include "control_plane/scheduler/scheduler.h"
 #include "control_plane/scheduler/scheduler_standby.h"
 #include "control_plane/scheduler/traffic_copies.h"
+#include "control_plane/scheduler/transfer_recorder.h"
 #include "control_plane/shard/shard_host.h"
 
 namespace ipsecgw {
@@ -64,6 +65,7 @@ class Controller final : private RoleManager::Listener {
   BgpMeter bgp_meter_{context_.state};
   RecoveryMeter recovery_meter_{context_.loop, context_.state};
   TrafficCopies traffic_copies_{context_};
+  TransferRecorder transfer_recorder_{context_};
   SchedulerStandby scheduler_standby_;
   std::optional<Scheduler> scheduler_;
   MessageBacklog backlog_{context_.loop, context_.state,

@@ -7,7 +7,6 @@
 #include "control_plane/scheduler/load_publisher.h"
 #include "control_plane/scheduler/member_roster.h"
 #include "control_plane/scheduler/traffic_collector.h"
-#include "control_plane/scheduler/transfer_recorder.h"
 #include "control_plane/scheduler/usage_trimmer.h"
 #include "shared/common/liveness_timings.h"
 #include "shared/common/proto_conversion.h"
@@ -27,7 +26,6 @@ struct Scheduler::Components {
         load_publisher(context, lease),
         free_capacity_publisher(context, lease, admin_service.get_reservations()),
         member_roster(context, lease),
-        transfer_recorder(context, lease),
         loss_timer(context.loop) {
     loss_timer.start_periodic(LivenessTimings(failure_timeout).heartbeat_interval, [this] {
       admin_service.get_pool_manager().get_drains().drain_lossy_nodes(
@@ -52,7 +50,6 @@ struct Scheduler::Components {
   LoadPublisher load_publisher;
   FreeCapacityPublisher free_capacity_publisher;
   MemberRoster member_roster;
-  TransferRecorder transfer_recorder;
   Timer loss_timer;
 };
 

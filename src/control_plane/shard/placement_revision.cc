@@ -1,14 +1,19 @@
 #include "control_plane/shard/placement_revision.h"
 
+#include "control_plane/store/activated_worker.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
 namespace {
 
 proto::PlacementRecord adopt_tenure(const TunnelRecords& records, const ReportedTenure& tenure) {
-  proto::PlacementRecord placement;
-  *placement.mutable_worker() = to_proto(tenure.worker);
-  placement.set_epoch(tenure.epoch);
+  proto::PlacementRecord placement =
+      create_next_placement(records.placement, tenure.worker, tenure.epoch);
+  // A standby can report its takeover before the mirror shows the owner's failure.
+  if (records.placement != nullptr && records.placement->has_standby() &&
+      tenure.epoch == get_standby_epoch(*records.placement)) {
+    placement.set_is_failover(true);
+  }
   if (tenure.lineage != 0 || records.placement == nullptr) {
     placement.set_lineage(tenure.lineage != 0
                               ? tenure.lineage

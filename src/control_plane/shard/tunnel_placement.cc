@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "control_plane/shard/node_commands.h"
+#include "control_plane/store/activated_worker.h"
 #include "control_plane/store/traffic_records.h"
 #include "shared/common/proto_conversion.h"
 
@@ -235,8 +236,7 @@ bool TunnelPlacement::defer_write(const TunnelContext& context) {
 
 void TunnelPlacement::publish_activation(const TunnelContext& context) {
   proto::PlacementRecord activation = *context.placement;
-  activation.set_is_active(true);
-  activation.clear_predecessors();
+  activate_placement(activation, context.state, context.services.controller.loop.get_wall_time());
   if (progress_.lineage != 0) activation.set_lineage(progress_.lineage);
   activation.set_version(activation.version() + 1);
   activation.clear_standby();

@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "control_plane/shard/placement_revision.h"
 #include "control_plane/shard/testing/shard_cluster.h"
+#include "control_plane/store/activated_worker.h"
 #include "control_plane/store/first_epoch.h"
 
 namespace ipsecgw {
@@ -270,6 +272,19 @@ TEST_F(TunnelPlacementTest, SuccessorAdoptsAMoveThatWasNeverStored) {
   EXPECT_GT(get_placement().epoch(), acquire.epoch());
   EXPECT_EQ(get_placement().lineage(), lineage);
   EXPECT_TRUE(is_active_on(1, 0) && have_same_child(1, peer));
+}
+
+TEST_F(TunnelPlacementTest, TakeoverThatIsReportedBeforeTheFailureKeepsThePreviousWorker) {
+  connect_tunnel(1);
+  const TunnelRecords records = *TunnelRecords::find(state, 1);
+
+  proto::PlacementRecord placement = *revise_placement(
+      records, {get_worker(1), get_standby_epoch(get_placement()), records.get_lineage()});
+
+  EXPECT_EQ(find_activated_worker(&placement), get_worker(0));
+  activate_placement(placement, state, loop.get_wall_time());
+  EXPECT_EQ(to_worker_id(placement.previous_worker()), get_worker(0));
+  EXPECT_TRUE(placement.is_failover());
 }
 
 TEST_F(TunnelPlacementTest, SuccessorAsksOnlyANodeWithAnUnknownTenureForItsInventory) {

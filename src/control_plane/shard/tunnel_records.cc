@@ -1,5 +1,6 @@
 #include "control_plane/shard/tunnel_records.h"
 
+#include "control_plane/store/activated_worker.h"
 #include "control_plane/store/first_epoch.h"
 #include "control_plane/store/target_worker.h"
 #include "shared/common/proto_conversion.h"
@@ -9,9 +10,7 @@ namespace {
 
 proto::PlacementRecord create_next_acquire(const proto::PlacementRecord& placement,
                                            const WorkerId& target, Epoch epoch) {
-  proto::PlacementRecord acquire;
-  *acquire.mutable_worker() = to_proto(target);
-  acquire.set_epoch(epoch);
+  proto::PlacementRecord acquire = create_next_placement(&placement, target, epoch);
   acquire.set_version(1);
   acquire.set_lineage(placement.lineage());
   *acquire.mutable_predecessors() = placement.predecessors();

@@ -24,16 +24,23 @@ export const removeToken = () => sessionStorage.removeItem(TOKEN_KEY);
 export const storeToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 
 /**
+ * @param {Error} error
+ * @returns {never}
+ */
+function throwConnectionError(error) {
+  throw new ConnectionError(error.message);
+}
+
+/**
  * @param {string} path
  * @param {AbortSignal} [signal]
  * @returns {Promise<any>}
  */
 export async function fetchJson(path, signal) {
   const headers = {Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`};
-  const response = await fetch(`/v1/${path}`, {headers, signal}).catch((error) => {
-    throw new ConnectionError(error.message);
-  });
-  const body = await response.json();
+  const response = await fetch(`/v1/${path}`, {headers, signal}).catch(throwConnectionError);
+  // The connection can also end within the body.
+  const body = await response.json().catch(throwConnectionError);
   if (!response.ok) throw new ApiError(response.status, body.detail);
   isStale = response.headers.has("Ipsecgw-Stale");
   return body;

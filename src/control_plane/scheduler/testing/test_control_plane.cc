@@ -1,5 +1,6 @@
 #include "control_plane/scheduler/testing/test_control_plane.h"
 
+#include "control_plane/store/activated_worker.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -189,9 +190,13 @@ void TestControlPlane::reconcile_tunnel(TunnelIndex index) {
     state.placements.add_delete(transaction, index);
     state.sessions.add_delete(transaction, index);
   } else {
-    proto::PlacementRecord placement;
-    *placement.mutable_worker() = state.assignments.find_record(index)->worker();
-    placement.set_is_active(true);
+    const WorkerId target = to_worker_id(state.assignments.find_record(index)->worker());
+    const proto::PlacementRecord* previous = state.placements.find_record(index);
+    proto::PlacementRecord placement =
+        find_activated_worker(previous) == target
+            ? *previous
+            : create_next_placement(previous, target, state.get_revision());
+    activate_placement(placement, state, observer_.context.loop.get_wall_time());
     state.placements.add_put(transaction, index, placement);
   }
   if (!store_.apply_transaction(transaction)) changed_tunnels_.insert(index);
