@@ -1,6 +1,7 @@
 """A device that rekeys its SAs, answers the gateway's requests, and reconnects on command."""
 
 import dataclasses
+import ipaddress
 import itertools
 import os
 import socket
@@ -49,14 +50,15 @@ def encode_ike_rekey(spi: bytes, nonce: bytes, key: X25519PrivateKey) -> Payload
 class Peer:
     """Connects through udp_socket on construction. Later messages go to handle_message().
 
-    With a credential, it is a laptop, and host is its leased address.
+    The default host is the first address of config.local_prefix. With a credential, it is a laptop,
+    and host is its leased address.
     """
 
     def __init__(self, config: ike.InitiatorConfig, udp_socket: socket.socket,
                  tunnel: TunnelRecord, child_lifetime: float, ike_lifetime: float,
                  host: str = "", credential: Credential | None = None) -> None:
         self.socket = udp_socket
-        self.host = host
+        self.host = host or str(next(iter(ipaddress.ip_network(config.local_prefix).hosts())))
         self._config = self._handshake_config = config
         self._credential = credential
         self._tunnel = tunnel

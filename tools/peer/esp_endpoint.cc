@@ -11,7 +11,7 @@ constexpr std::ptrdiff_t max_deleted_child_count = 4;
 
 void EspEndpoint::install_children(const std::vector<proto::ChildSaParameters>& children,
                                    TimePoint expiry_time) {
-  sending_child_ = nullptr;
+  sending_child_ = unconfirmed_child_ = nullptr;
   for (const auto& child : children_) child->is_installed = false;
   for (const proto::ChildSaParameters& parameters : children) {
     auto child = std::ranges::find(children_, parameters.sa_id(), &ChildSa::id);
@@ -25,6 +25,7 @@ void EspEndpoint::install_children(const std::vector<proto::ChildSaParameters>& 
                                .replay_filter = ReplayFilter(replay_window_),
                                .receive_transform = esp::Transform::create_inbound(parameters),
                                .send_transform = esp::Transform::create_outbound(parameters)}));
+      if (!parameters.is_outbound_enabled()) unconfirmed_child_ = child->get();
     }
     (*child)->is_installed = true;
     if (parameters.is_outbound_enabled()) sending_child_ = child->get();

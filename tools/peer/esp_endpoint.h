@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "checker/tunnel_checker.h"
@@ -43,6 +44,10 @@ class EspEndpoint {
   [[nodiscard]] ChildSa* find_child(Spi spi);
   // Returns null if no child can send.
   [[nodiscard]] ChildSa* get_sending_child() { return sending_child_; }
+  // Returns the child that the last install_children() added and did not enable, once, or null.
+  [[nodiscard]] ChildSa* take_unconfirmed_child() {
+    return std::exchange(unconfirmed_child_, nullptr);
+  }
 
   // Returns the used share of the sending child's sequence numbers, in the busier direction.
   [[nodiscard]] double get_sequence_space_used() const;
@@ -54,6 +59,7 @@ class EspEndpoint {
   checker::TunnelChecker& checker_;
   std::vector<std::unique_ptr<ChildSa>> children_;  // Newest first.
   ChildSa* sending_child_ = nullptr;
+  ChildSa* unconfirmed_child_ = nullptr;
 };
 
 }  // namespace ipsecgw::peer

@@ -34,6 +34,9 @@ struct PeerProfile {
   bool uses_esn = false;
   unsigned replay_window = 32;
   bool is_behind_nat = false;
+  // Sends a packet on a new child SA right behind the response that creates it, as RFC 7296,
+  // section 2.8, allows.
+  bool sends_on_unconfirmed_child = false;
   RekeyInitiator rekey_initiator = RekeyInitiator::both;
   SaLifetimes lifetimes;  // At the ends that rekey_initiator names.
   std::optional<Duration> liveness_interval;

@@ -197,6 +197,10 @@ void SimulatedTunnel::finish_ike_step(TimePoint time) {
             .payload;
     std::ranges::copy(datagram.payload, std::fill_n(payload.begin(), marker_size, 0));
   }
+  if (EspEndpoint::ChildSa* child = esp_.take_unconfirmed_child();
+      child != nullptr && is_acknowledged_ && config_.profile.sends_on_unconfirmed_child) {
+    send_esp_packet(time, *child, config_.shape.sample_size(environment_.engine));
+  }
   if (const auto& address = ike_.get_assigned_address()) config_.peer_prefix = {*address, 32};
   if (bgp_ && !ike_.is_acknowledged()) {
     bgp_->restart_speaker();
@@ -296,20 +300,20 @@ void SimulatedTunnel::send_packet(TimePoint time, Direction direction, std::size
     Bytes packet(size);
     checker_.offer_packet(direction, time, 0s, packet);
   } else if (direction == Direction::inbound) {
-    send_esp_packet(time, size);
+    send_esp_packet(time, *esp_.get_sending_child(), size);
   } else {
     send_vxlan_packet(time, size);
   }
 }
 
-void SimulatedTunnel::send_esp_packet(TimePoint time, std::size_t size) {
-  EspEndpoint::ChildSa* const child = esp_.get_sending_child();
-  const esp::Transform& transform = child->send_transform;
+void SimulatedTunnel::send_esp_packet(TimePoint time, EspEndpoint::ChildSa& child,
+                                      std::size_t size) {
+  const esp::Transform& transform = child.send_transform;
   const auto [payload, outcome] =
       wan_.reserve_datagram(time, environment_.gateway.nat_t, transform.get_packet_size(size));
   const MutableByteSpan packet = payload.subspan(transform.get_payload_offset(), size);
   const auto index = checker_.offer_packet(Direction::inbound, time, outcome.delay, packet);
-  const std::uint64_t sequence_number = ++child->sent_count;
+  const std::uint64_t sequence_number = ++child.sent_count;
   transform.encrypt_packet(sequence_number, /*iv=*/sequence_number, packet, payload);
   if (outcome.is_lost) checker_.exempt_packet(index);
   if (capture_) capture_->record_sent_packet(index, payload);

@@ -109,7 +109,7 @@ class SimulatedTunnel {
   void send_probes(TimePoint time);
   void send_forged_packet();
   void send_packet(TimePoint time, Direction direction, std::size_t size);
-  void send_esp_packet(TimePoint time, std::size_t size);
+  void send_esp_packet(TimePoint time, EspEndpoint::ChildSa& child, std::size_t size);
   void send_vxlan_packet(TimePoint time, std::size_t size);
   void handle_arrival(TimePoint time, const WanArrival& arrival);
   void handle_esp_packet(TimePoint current_time, const WanArrival& arrival);

@@ -71,6 +71,7 @@ void Simulation::wait_for_convergence() {
 
 std::size_t Simulation::measure_heap() {
   fleet.clear_timeline();
+  ledger_monitor.stop_checks();
   const struct mallinfo2 usage = mallinfo2();
   return usage.uordblks + usage.hblkhd - ike_monitor_.get_heap_size();
 }

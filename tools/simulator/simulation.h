@@ -2,6 +2,7 @@
 #pragma once
 
 #include "simulator/ike_monitor.h"
+#include "simulator/ledger_monitor.h"
 #include "simulator/replayer.h"
 #include "simulator/session_monitor.h"
 #include "simulator/store_monitor.h"
@@ -24,7 +25,8 @@ class Simulation {
   // Waits for check_convergence(), and until every open tunnel has carried new packets both ways.
   void wait_for_convergence();
 
-  // Returns the size of the heap, without the checkers' records that grow with time.
+  // Returns the size of the heap, without the checkers' records that grow with time. It stops the
+  // checks of ledger_monitor.
   [[nodiscard]] std::size_t measure_heap();
 
   // Requires that faults and workload have stopped. Waits for convergence, replays packets once
@@ -34,6 +36,7 @@ class Simulation {
   Cluster cluster;
   TunnelFleet fleet;
   Replayer replayer;
+  LedgerMonitor ledger_monitor{cluster};
 
  private:
   void check_step();

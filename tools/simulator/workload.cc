@@ -88,6 +88,7 @@ TunnelOptions Workload::sample_tunnel_options() {
     options.packets_per_second = {20, 20};
     return options;
   }
+  profile.sends_on_unconfirmed_child = sampler_.sample_bool();
   if (options.wan) options.wan->loss_ratio = sampler_.sample_value({0.0, 0.05});
   options.packets_per_second = {sampler_.sample_value({0.0, 1.0, 10.0, 40.0}),
                                 sampler_.sample_value({0.0, 1.0, 10.0, 40.0})};

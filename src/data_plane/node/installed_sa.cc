@@ -54,13 +54,14 @@ void InstalledSa::update_settings(const proto::ChildSa& child_sa, LedgerReplicat
   const Endpoint ike_peer = to_endpoint(child_sa.peer());
   if (std::exchange(ike_peer_, ike_peer) == ike_peer) return;
   counters_.observed_peer = {};
-  if (is_registered()) ledger.clear_peer(ledger_handle_);
+  if (ledger_entry_) ledger.clear_peer(*ledger_entry_);
 }
 
 void InstalledSa::reset_counters() {
   counters_ = {};
   requested_limit_ = committed_limit_ = 0;
-  epoch_ = 0;
+  reservation_round_ = registration_round_ = 0;
+  ledger_entry_.reset();
   is_lost_ = false;
 }
 
@@ -69,26 +70,23 @@ void InstalledSa::mark_lost() {
   counters_.exhaust_numbers();
 }
 
-LedgerRound InstalledSa::register_counters(TenureId tenure, Epoch epoch, LedgerReplicator& ledger) {
-  if (is_lost_) return 0;
-  if (is_registered()) return registration_round_;
+void InstalledSa::register_counters(TenureId tenure, Epoch epoch, LedgerReplicator& ledger) {
+  IPSECGW_CHECK(!is_lost_ && !is_registered(), "sa_id={:#x} is lost or already registered", id_);
   epoch_ = epoch;
   iv_prefix_ = tenure & esp::max_iv_prefix;
-  ledger_handle_ = ledger.open_entry({tenure, id_});
-  ledger.raise_serial_number(ledger_handle_, origin_.serial_number);
-  ledger.raise_inbound_mark(ledger_handle_, counters_.window.get_highest_number(),
-                            counters_.observed_peer);
+  const SaEntryHandle entry = ledger.open_sa_entry(tenure, id_, origin_.serial_number);
+  ledger_entry_ = entry;
+  ledger.raise_inbound_mark(entry, counters_.window.get_highest_number(), counters_.observed_peer);
   first_number_ = counters_.next_outbound_number;
-  reserve_outbound_numbers(ledger);
+  reserve_outbound_numbers(entry, ledger);
   registration_round_ = ledger.get_required_round();
-  return registration_round_;
 }
 
 Expected<esp::InnerPacket, DropReason> InstalledSa::decrypt_packet(
     const esp::Header& header, ByteSpan packet, const Endpoint& source, MutableByteSpan output,
     const esp::ExpectedIcv* icv, LedgerReplicator& ledger) {
   const esp::SequenceNumber number = infer_number(header);
-  if (is_lost_ || is_replay(number)) return make_unexpected(DropReason::replayed);
+  if (!is_registered() || is_replay(number)) return make_unexpected(DropReason::replayed);
   prefetch_ledger_entry(ledger);
   const auto inner_packet = inbound_.decrypt_packet(number, packet, output, icv);
   if ((inner_packet || esp::is_authentic(inner_packet.error())) &&
@@ -98,11 +96,11 @@ Expected<esp::InnerPacket, DropReason> InstalledSa::decrypt_packet(
   return check_inner_packet(inner_packet);
 }
 
-void InstalledSa::follow_peer(esp::SequenceNumber number, const Endpoint& source,
-                              LedgerReplicator& ledger) {
+void InstalledSa::follow_peer(SaEntryHandle entry, esp::SequenceNumber number,
+                              const Endpoint& source, LedgerReplicator& ledger) {
   counters_.observed_peer = source == ike_peer_ ? Endpoint{} : source;
   outbound_record.generation = 0;
-  ledger.raise_inbound_mark(ledger_handle_, number, counters_.observed_peer);
+  ledger.raise_inbound_mark(entry, number, counters_.observed_peer);
   // Further changes do not extend the wait, or a peer that alternates ports would get nothing.
   if (source != ike_peer_ && peer_round_ <= ledger.get_committed_round()) {
     peer_round_ = ledger.get_required_round();
@@ -149,12 +147,12 @@ void InstalledSa::encrypt_packet(ByteSpan inner_packet, MutableByteSpan output,
   outbound_.encrypt_packet(number, esp::make_iv(iv_prefix_, number), inner_packet, output, &batch);
 }
 
-void InstalledSa::reserve_outbound_numbers(LedgerReplicator& ledger) {
+void InstalledSa::reserve_outbound_numbers(SaEntryHandle entry, LedgerReplicator& ledger) {
   const esp::SequenceNumber limit =
       plan_outbound_limit(first_number_, counters_.next_outbound_number, requested_limit_);
   if (limit == requested_limit_) return;
   requested_limit_ = limit;
-  ledger.raise_outbound_limit(ledger_handle_, limit);
+  ledger.raise_outbound_limit(entry, limit);
   reservation_round_ = ledger.get_required_round();
 }
 

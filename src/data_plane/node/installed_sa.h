@@ -1,5 +1,5 @@
 // One child SA pair on a worker. Every use of its keys goes through this class, which ties the use
-// to the counter ledger.
+// to the counter ledger: an SA without a ledger entry accepts and sends nothing.
 #pragma once
 
 #include "data_plane/esp/fragment_tracker.h"
@@ -19,7 +19,7 @@ class ChildSa;
 enum class OutboundState : std::uint8_t {
   ready,
   awaiting_commit,  // The next packet can be sent once get_awaited_round() has committed.
-  exhausted,        // The sequence number would wrap, or the SA is lost.
+  exhausted,        // The sequence number would wrap, or the SA has no ledger entry.
 };
 
 class InstalledSa {
@@ -43,11 +43,12 @@ class InstalledSa {
   // The tenure has no counters of the SA, and may not start it. It then carries nothing.
   void mark_lost();
   [[nodiscard]] bool is_lost() const { return is_lost_; }
-  // Raises the ledger to the counters and reserves outbound numbers, once per tenure. Returns the
-  // round that must commit before the tunnel activates. It precedes every use of the keys.
-  LedgerRound register_counters(TenureId tenure, Epoch epoch, LedgerReplicator& ledger);
+  // Raises the ledger to the counters and reserves outbound numbers, once per tenure.
+  void register_counters(TenureId tenure, Epoch epoch, LedgerReplicator& ledger);
+  // Returns the round that must commit before the tunnel activates, or zero without an entry.
+  [[nodiscard]] LedgerRound get_registration_round() const { return registration_round_; }
   // Whether the present tenure has a ledger entry of the SA.
-  [[nodiscard]] bool is_registered() const { return epoch_ != 0; }
+  [[nodiscard]] bool is_registered() const { return ledger_entry_.has_value(); }
   [[nodiscard]] const SaOrigin& get_origin() const { return origin_; }
 
   // Checks packet for replay, decrypts it into output, which has packet.size() bytes, and checks
@@ -56,7 +57,7 @@ class InstalledSa {
   [[nodiscard]] Expected<esp::InnerPacket, DropReason> decrypt_packet(
       const esp::Header& header, ByteSpan packet, const Endpoint& source, MutableByteSpan output,
       const esp::ExpectedIcv* icv, LedgerReplicator& ledger);
-  // The steps of decrypt_packet(), for a caller that runs the cipher itself. Requires !is_lost().
+  // The steps of decrypt_packet(), for a caller that runs the cipher itself.
   [[nodiscard]] esp::SequenceNumber infer_number(const esp::Header& header) const {
     return inbound_.uses_esn() ? counters_.window.infer_extended_number(header.low_sequence_number)
                                : header.low_sequence_number;
@@ -66,11 +67,12 @@ class InstalledSa {
     return counters_.window.is_seen(number);
   }
   [[nodiscard]] const esp::Transform& get_inbound_transform() const { return inbound_; }
-  // Takes an authentic packet into the replay window and the ledger. Returns false for a replay.
+  // Takes an authentic packet into the replay window and the ledger. Returns false for a replay,
+  // and without a ledger entry.
   [[nodiscard, gnu::always_inline]] bool accept_packet(esp::SequenceNumber number,
                                                        std::size_t esp_size, const Endpoint& source,
                                                        LedgerReplicator& ledger) {
-    if (!counters_.window.accept_number(number)) return false;
+    if (!ledger_entry_ || !counters_.window.accept_number(number)) return false;
     counters_.inbound_byte_count += esp_size;
     if (number != counters_.window.get_highest_number()) return true;
     // Only a NAT can move a peer without IKE, and raw ESP crosses none (RFC 7296, section 2.23).
@@ -78,11 +80,11 @@ class InstalledSa {
       unverified_credit_ =
           std::min(unverified_credit_ + max_amplification_factor * esp_size, max_unverified_credit);
       if (source != get_peer()) [[unlikely]] {
-        follow_peer(number, source, ledger);
+        follow_peer(*ledger_entry_, number, source, ledger);
         return true;
       }
     }
-    ledger.raise_inbound_mark(ledger_handle_, number, counters_.observed_peer);
+    ledger.raise_inbound_mark(*ledger_entry_, number, counters_.observed_peer);
     return true;
   }
   // Checks the selectors of an accepted packet.
@@ -108,7 +110,8 @@ class InstalledSa {
       committed_limit_ = requested_limit_;
       if (plan_outbound_limit(first_number_, number, requested_limit_) != requested_limit_)
           [[unlikely]] {
-        reserve_outbound_numbers(ledger);
+        if (!ledger_entry_) return OutboundState::exhausted;
+        reserve_outbound_numbers(*ledger_entry_, ledger);
       }
     }
     return number < committed_limit_ && peer_round_ <= ledger.get_committed_round()
@@ -173,7 +176,7 @@ class InstalledSa {
     outbound_.prefetch_parameters();
   }
   void prefetch_ledger_entry(const LedgerReplicator& ledger) const {
-    ledger.prefetch_entry(ledger_handle_);
+    if (ledger_entry_) ledger.prefetch_entry(*ledger_entry_);
   }
 
   [[nodiscard]] SaId get_id() const { return id_; }
@@ -213,13 +216,14 @@ class InstalledSa {
     counters_.outbound_byte_count += esp_size;
     return number;
   }
-  void follow_peer(esp::SequenceNumber number, const Endpoint& source, LedgerReplicator& ledger);
+  void follow_peer(SaEntryHandle entry, esp::SequenceNumber number, const Endpoint& source,
+                   LedgerReplicator& ledger);
   [[nodiscard]] std::uint64_t get_max_byte_count() const {
     return std::max(counters_.inbound_byte_count, counters_.outbound_byte_count);
   }
   [[nodiscard]] bool admit_outbound_fragment(const IpPacketInfo& fragment);
   [[nodiscard]] bool admit_inbound_fragment(const IpPacketInfo& fragment);
-  void reserve_outbound_numbers(LedgerReplicator& ledger);
+  void reserve_outbound_numbers(SaEntryHandle entry, LedgerReplicator& ledger);
   void prefetch_state() const;
 
   // The members up to counters_ are contiguous because every packet reads them. The fast path
@@ -235,7 +239,7 @@ class InstalledSa {
   std::uint32_t iv_prefix_ = 0;
   bool is_outbound_enabled_ = false;
   alignas(cache_line_size) Endpoint ike_peer_;
-  LedgerHandle ledger_handle_{};
+  std::optional<SaEntryHandle> ledger_entry_;
   std::size_t unverified_credit_ = initial_unverified_credit;
   bool has_received_ = false;
   bool is_lost_ = false;

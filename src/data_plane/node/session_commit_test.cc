@@ -65,6 +65,87 @@ TEST_F(SessionCommitTest, AcceptsOnlyOneSuccessorOfARecord) {
   EXPECT_THAT(collect_delivered_ids(), ElementsAre(1));
 }
 
+// Each of the following tests injects its event at this delay after the proposal of SA 2 is sent.
+class NewSaTest : public SessionCommitTest, public ::testing::WithParamInterface<int> {
+ protected:
+  NewSaTest() {
+    announcement_.mutable_child_sas()->RemoveLast();
+    announcement_.add_pending_inbound_spis(make_test_sa(2).parameters().inbound_spi());
+    send_sa_set(announcement_);
+    proposal_ = make_proposal(announcement_, 60, 2);
+    proposal_.clear_pending_inbound_spis();
+  }
+
+  void start_proposal() {
+    *command.mutable_sa_set() = proposal_;
+    send_command();
+    loop.run_for(GetParam() * 1us);
+  }
+
+  void fail_over() {
+    start_failover(announcement_);
+    send_sa_set(proposal_);
+    wait_for_phase(proto::TUNNEL_PHASE_ACTIVE);
+  }
+
+  proto::SaSet announcement_ = make_proposal(first_set_, 50, 2);
+  proto::SaSet proposal_;
+};
+
+INSTANTIATE_TEST_SUITE_P(DelayInMicroseconds, NewSaTest, ::testing::Range(0, 1000, 25));
+
+TEST_P(NewSaTest, WaitingInboundPacketIsDeliveredOnceIfTheOwnerIsCutOff) {
+  send_inbound(1, /*sa_id=*/2);
+  loop.run_for(5ms);
+  start_proposal();
+  isolate_from_nodes(0);
+  loop.run_for(5ms);
+  fail_over();
+
+  send_inbound(1, /*sa_id=*/2);
+  send_inbound(2, /*sa_id=*/2);
+
+  EXPECT_THAT(collect_delivered_ids(), ::testing::AnyOf(ElementsAre(1, 2), ElementsAre(2)));
+}
+
+TEST_P(NewSaTest, NumberOfWaitingOutboundPacketIsNotUsedAgainAfterAFailover) {
+  start_proposal();
+  // Outbound packets wait until the device's new port has committed.
+  frontends[0].steer_packet(make_esp_record("192.0.2.9:4501"),
+                            make_esp_packet(make_test_sa(1), 1, make_inbound_packet(1)));
+  send_outbound(1);
+  loop.run_for(5ms);
+  send_outbound(2);
+  loop.run_for(5ms);
+  fail_over();
+
+  send_outbound(3);
+
+  const std::vector<DecryptedPacket> packets = collect_sent_packets();
+  ASSERT_EQ(packets.size(), 3);
+  EXPECT_EQ(packets[1].sa_id, 2);
+  EXPECT_EQ(packets[2].sa_id, 2);
+  EXPECT_GT(packets[2].number, packets[1].number);
+}
+
+TEST_F(SessionCommitTest, DiscardedTenurePassesNothingOn) {
+  send_discard(get_worker(0), command.epoch() + 1);
+  loop.run_for(5ms);
+
+  start_failover(first_set_);
+  wait_for_phase(proto::TUNNEL_PHASE_ACTIVE);
+
+  EXPECT_EQ(get_status().lineage(),
+            make_tenure_id(get_worker(1), test_tunnel_index, command.epoch()));
+  proto::SaSet proposal = make_proposal(first_set_, 50, 2);
+  auto& origin = *proposal.mutable_child_sas(1)->mutable_parameters()->mutable_origin();
+  origin.set_lineage(get_status().lineage());
+  origin.set_serial_number(2);
+  send_sa_set(proposal);
+  send_inbound(1, /*sa_id=*/2);
+  EXPECT_THAT(collect_delivered_ids(), ElementsAre(1));
+}
+
 TEST_F(SessionCommitTest, ReportsRecordOnlyAfterTheWitnessesHaveItsName) {
   isolate_from_nodes(0);
   send_sa_set(make_proposal(first_set_, 50, 2));

@@ -16,7 +16,6 @@ constexpr Duration max_claim_interval = 200ms;
 constexpr Duration claim_relay_delay = 4 * min_claim_interval;
 constexpr Duration backlog_poll_interval = 200us;
 
-// A longer duration is reduced to 71 minutes, so the result stays a lower bound.
 // A fast tunnel can fill new pages faster than the kernel supplies them, which prolongs its pause.
 // So the target of a planned move takes those page faults before it is steered to.
 void prefault_move_buffers(const proto::AcquireCommand& command) {
@@ -304,7 +303,9 @@ void TransferDriver::inherit_counters(HostedTunnel& tunnel, TenureRecord inherit
           "passed its counters to this worker",
           sa->get_id(), tunnel.index);
       sa->mark_lost();
+      continue;
     }
+    sa->register_counters(tenures.get_id(), tunnel.ownership.get_acquired_epoch(), ledger_);
   }
   // The set has removed these, or it is an outdated one that replaces a lost record.
   for (const auto& [sa_id, sa] : inheritance.sas)
@@ -319,8 +320,7 @@ void TransferDriver::advance_registration(HostedTunnel& tunnel, TimePoint curren
     if (collect_from_rival(tunnel, current_time)) return;
     TenureRecord inheritance = tunnel.collector->get_inheritance(tunnel.tenures.get_id());
     // The copy may be a revoked one, so only a controller can tell whether the SAs are lost.
-    if (ownership.is_takeover() &&
-        (inheritance.lineage == tunnel.tenures.get_id() || inheritance.is_discarded())) {
+    if (ownership.is_takeover() && inheritance.lineage == tunnel.tenures.get_id()) {
       return reporter_.report_tunnel(tunnel);
     }
     if (!select_session_record(tunnel, inheritance.session.record_id)) return;
@@ -332,8 +332,7 @@ void TransferDriver::advance_registration(HostedTunnel& tunnel, TimePoint curren
   if (is_activation || !tunnel.sas.is_registered()) {
     LedgerRound round = is_activation ? tunnel.tenures.get_session_round() : 0;
     for (const auto& [spi, sa] : tunnel.sas.get_children()) {
-      round = std::max(round, sa->register_counters(tunnel.tenures.get_id(),
-                                                    ownership.get_acquired_epoch(), ledger_));
+      round = std::max(round, sa->get_registration_round());
     }
     if (!poll_round(round, tunnel.index)) return;
     tunnel.sas.mark_registered();

@@ -131,10 +131,13 @@ void TunnelTable::apply_spec(HostedTunnel& tunnel, const proto::TunnelSpec& spec
 void TunnelTable::apply_sa_set(HostedTunnel& tunnel, const proto::SaSet& sa_set) {
   const auto removed_children = tunnel.sas.replace_sas(sa_set, sa_pool_, ledger_);
   TunnelTenures& tenures = tunnel.tenures;
-  // The deletions follow, because an SA may be older than one that it replaces.
+  // Once the tenure has a lineage, no SA is installed without this decision. The deletions follow,
+  // because an SA may be older than one that it replaces.
   for (const auto& [spi, sa] : tunnel.sas.get_children()) {
-    if (tenures.get_lineage() != 0 && !sa->is_registered() &&
-        !tenures.can_start_sa(sa->get_origin())) {
+    if (tenures.get_lineage() == 0 || sa->is_registered() || sa->is_lost()) continue;
+    if (tenures.can_start_sa(sa->get_origin())) {
+      sa->register_counters(tenures.get_id(), tunnel.ownership.get_acquired_epoch(), ledger_);
+    } else {
       sa->mark_lost();
     }
   }

@@ -16,6 +16,7 @@ TenureRecord to_tenure_record(const SealedTenure& sealed) {
   // The tenure was never named by a predecessor, or has been discarded.
   if (!sealed.entries.contains(0)) return {};
   const LedgerRecord& own_entry = sealed.entries.at(0);
+  if (own_entry.serial_number == discard_watermark) return {};
   TenureRecord record{.successor = sealed.successor,
                       .lineage = own_entry.inbound_mark,
                       .deletion_watermark = own_entry.serial_number};

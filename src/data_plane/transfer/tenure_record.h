@@ -17,16 +17,15 @@ struct SessionRecordName {
   bool operator==(const SessionRecordName&) const = default;
 };
 
+// In a tenure's ledger entry, this deletion watermark says that the worker has discarded the
+// record. Such an entry counts as absent, so no TenureRecord has this value.
+inline constexpr std::uint64_t discard_watermark = UINT64_MAX;
+
 struct TenureRecord {
   struct Sa {
     std::uint64_t serial_number = 0;
     SaCounters counters;
   };
-
-  // The deletion watermark of a record that its worker has discarded.
-  static constexpr std::uint64_t discard_watermark = UINT64_MAX;
-
-  [[nodiscard]] bool is_discarded() const { return deletion_watermark == discard_watermark; }
 
   TenureId successor = 0;  // It is set once, and only that tenure may continue this one.
   // Zero until the record is complete: it then has every SA that its lineage has started, except

@@ -5,7 +5,7 @@ namespace ipsecgw {
 void TunnelTenures::start_tenure(TenureId id, LedgerReplicator& ledger) {
   IPSECGW_CHECK(id_ == 0, "tenure {:#x} starts before {:#x} has ended", id, id_);
   id_ = id;
-  handle_ = ledger.open_entry({id, 0});
+  entry_ = ledger.open_tenure_entry(id);
   start_round_ = ledger.get_required_round();
 }
 
@@ -22,7 +22,7 @@ bool TunnelTenures::can_start_sa(const SaOrigin& origin) const {
 
 void TunnelTenures::record_deletion(std::uint64_t serial_number, LedgerReplicator& ledger) {
   deletion_watermark_ = std::max(deletion_watermark_, serial_number);
-  ledger.raise_serial_number(handle_, deletion_watermark_);
+  ledger.raise_deletion_watermark(get_entry(), deletion_watermark_);
 }
 
 void TunnelTenures::name_session_record(const SessionRecordName& name, LedgerReplicator& ledger) {
@@ -33,14 +33,14 @@ void TunnelTenures::name_session_record(const SessionRecordName& name, LedgerRep
 }
 
 void TunnelTenures::mark_complete(LedgerReplicator& ledger) {
-  ledger.raise_inbound_mark(handle_, lineage_, {});
+  ledger.name_lineage(get_entry(), lineage_);
   completion_round_ = ledger.get_required_round();
 }
 
 void TunnelTenures::name_successor(TenureId successor, LedgerReplicator& ledger) {
   if (successor_ != 0) return;
   successor_ = successor;
-  ledger.raise_outbound_limit(handle_, successor);
+  ledger.name_successor(get_entry(), successor);
   successor_round_ = ledger.get_required_round();
   ledger.expedite_round();
 }
@@ -52,6 +52,7 @@ void TunnelTenures::end_tenure(std::map<SaId, TenureRecord::Sa> sas) {
                    .sas = std::move(sas),
                    .session = std::exchange(session_, {})};
   id_ = lineage_ = successor_ = deletion_watermark_ = completion_round_ = 0;
+  entry_.reset();
 }
 
 const TenureRecord* TunnelTenures::find_record(TenureId id) const {
@@ -63,7 +64,7 @@ std::vector<LedgerKey> TunnelTenures::discard_records(LedgerReplicator& ledger) 
   std::vector<LedgerKey> keys;
   for (const auto& [id, record] : std::exchange(records_, {})) {
     // A checkpoint that is being sent may have the tenure's entry and omit those of its SAs.
-    ledger.raise_serial_number(ledger.open_entry({id, 0}), TenureRecord::discard_watermark);
+    ledger.raise_deletion_watermark(ledger.open_tenure_entry(id), discard_watermark);
     keys.emplace_back(id, 0);
     keys.emplace_back(id, session_entry_id);
     for (const auto& [sa_id, sa] : record.sas) keys.emplace_back(id, sa_id);

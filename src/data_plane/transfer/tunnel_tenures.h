@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "data_plane/transfer/tenure_record.h"
@@ -56,11 +57,16 @@ class TunnelTenures {
   [[nodiscard]] std::vector<LedgerKey> discard_records(LedgerReplicator& ledger);
 
  private:
+  [[nodiscard]] TenureEntryHandle get_entry() const {
+    IPSECGW_CHECK(entry_.has_value(), "the tunnel has no present tenure");
+    return *entry_;
+  }
+
   TenureId id_ = 0;
   TenureId lineage_ = 0;
   TenureId successor_ = 0;
   std::uint64_t deletion_watermark_ = 0;
-  LedgerHandle handle_{};
+  std::optional<TenureEntryHandle> entry_;  // Of the present tenure.
   LedgerRound start_round_ = 0;
   LedgerRound completion_round_ = 0;  // Zero while the tenure is incomplete.
   LedgerRound successor_round_ = 0;

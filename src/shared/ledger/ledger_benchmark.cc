@@ -10,9 +10,9 @@ void commit_round(benchmark::State& state) {
   constexpr std::size_t sa_count = 2000;
   LedgerPool pool;
   pool.owner.modify_replicator().set_witness_plan(pool.make_plan(pool.make_set(1, {0, 1, 2})));
-  std::vector<LedgerHandle> handles;
+  std::vector<SaEntryHandle> handles;
   for (SaId sa_id = 1; sa_id <= sa_count; ++sa_id) {
-    handles.push_back(pool.owner.modify_replicator().open_entry({test_tenure, sa_id}));
+    handles.push_back(pool.owner.modify_replicator().open_sa_entry(test_tenure, sa_id));
   }
   std::uint64_t mark = 0;
   for ([[maybe_unused]] auto iteration : state) {

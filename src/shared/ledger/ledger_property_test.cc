@@ -116,7 +116,7 @@ class RandomRun : public LedgerPool {
         sa_id += sa_ids_.size();  // No key is used again.
         continue;
       }
-      const LedgerHandle handle = replicator.open_entry({test_tenure, sa_id});
+      const SaEntryHandle handle = replicator.open_sa_entry(test_tenure, sa_id);
       replicator.raise_inbound_mark(handle, value, {});
       replicator.raise_outbound_limit(handle, 2 * value);
       changes_.push_back({replicator.get_required_round(), sa_id, value});

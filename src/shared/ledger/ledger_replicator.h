@@ -49,28 +49,40 @@ class LedgerReplicator {
 
   // A new entry has zero counters. An existing one keeps its handle and counters. To register an
   // SA, open it, raise its numbers and wait for the required round.
-  [[nodiscard]] LedgerHandle open_entry(const LedgerKey& key) { return entries_.open_entry(key); }
+  [[nodiscard]] SaEntryHandle open_sa_entry(TenureId tenure, SaId sa_id,
+                                            std::uint64_t serial_number = 0) {
+    return entries_.open_sa_entry(tenure, sa_id, serial_number);
+  }
+  [[nodiscard]] TenureEntryHandle open_tenure_entry(TenureId tenure) {
+    return entries_.open_tenure_entry(tenure);
+  }
   // Does nothing if the entry is absent.
   void delete_entry(const LedgerKey& key);
   [[nodiscard]] std::size_t get_entry_count() const { return entries_.get_entry_count(); }
 
   // Starts loading the entry into the cache.
-  void prefetch_entry(LedgerHandle handle) const { entries_.prefetch_entry(handle); }
+  void prefetch_entry(SaEntryHandle handle) const { entries_.prefetch_entry(handle); }
   // Each ignores a value that is not above the entry's.
-  void raise_inbound_mark(LedgerHandle handle, std::uint64_t mark, const Endpoint& peer) {
+  void raise_inbound_mark(SaEntryHandle handle, std::uint64_t mark, const Endpoint& peer) {
     entries_.raise_inbound_mark(handle, mark, peer);
   }
-  void raise_outbound_limit(LedgerHandle handle, std::uint64_t limit) {
+  void raise_outbound_limit(SaEntryHandle handle, std::uint64_t limit) {
     entries_.raise_outbound_limit(handle, limit);
   }
-  void raise_serial_number(LedgerHandle handle, std::uint64_t serial_number) {
-    entries_.raise_serial_number(handle, serial_number);
+  void name_lineage(TenureEntryHandle handle, TenureId lineage) {
+    entries_.name_lineage(handle, lineage);
+  }
+  void name_successor(TenureEntryHandle handle, TenureId successor) {
+    entries_.name_successor(handle, successor);
+  }
+  void raise_deletion_watermark(TenureEntryHandle handle, std::uint64_t watermark) {
+    entries_.raise_deletion_watermark(handle, watermark);
   }
   void name_session_record(TenureId tenure, std::uint64_t version, std::uint64_t record_id) {
     entries_.name_session_record(tenure, version, record_id);
   }
   // For when IKE has a newer endpoint than the source of the packet that set the mark.
-  void clear_peer(LedgerHandle handle) { entries_.clear_peer(handle); }
+  void clear_peer(SaEntryHandle handle) { entries_.clear_peer(handle); }
 
   // Returns the round whose commit covers every change so far. It never decreases, and it equals
   // get_committed_round() if no change is outstanding.

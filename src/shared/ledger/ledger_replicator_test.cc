@@ -16,7 +16,7 @@ class LedgerReplicatorTest : public testing::Test, public LedgerPool {
   void raise_marks(std::uint64_t mark, SaId sa_count = 1) {
     LedgerReplicator& replicator = owner.modify_replicator();
     for (SaId sa_id = 1; sa_id <= sa_count; ++sa_id) {
-      replicator.raise_inbound_mark(replicator.open_entry({test_tenure, sa_id}), mark, {});
+      replicator.raise_inbound_mark(replicator.open_sa_entry(test_tenure, sa_id), mark, {});
     }
   }
 
@@ -161,7 +161,7 @@ TEST_F(LedgerReplicatorTest, PeerChangesOnlyWithHigherMark) {
   const Endpoint expected_peer = Endpoint::parse("[2001:db8::7]:4500").value();
   set_witnesses(make_set(1, {0, 1, 2}));
   LedgerReplicator& replicator = owner.modify_replicator();
-  const LedgerHandle handle = replicator.open_entry({test_tenure, 7});
+  const SaEntryHandle handle = replicator.open_sa_entry(test_tenure, 7);
   replicator.raise_inbound_mark(handle, 10, expected_peer);
   replicator.raise_inbound_mark(handle, 10, Endpoint::parse("192.0.2.9:1").value());
   replicator.raise_outbound_limit(handle, 1ULL << 40U);
@@ -238,7 +238,7 @@ TEST_F(LedgerReplicatorTest, SuccessorThatTheOwnerHasCommittedToOneOfTwoWitnesse
   ASSERT_TRUE(wait_until_settled(1));
   set_paused({0}, true);
   LedgerReplicator& replicator = owner.modify_replicator();
-  replicator.raise_outbound_limit(replicator.open_entry({test_tenure, 0}), 30);
+  replicator.name_successor(replicator.open_tenure_entry(test_tenure), 30);
   ASSERT_TRUE(wait_for_commit(1ms));
   EXPECT_EQ(claim_tenure({0, 1}, /*claimant=*/10).value().successor, 30);
 }
@@ -246,7 +246,7 @@ TEST_F(LedgerReplicatorTest, SuccessorThatTheOwnerHasCommittedToOneOfTwoWitnesse
 TEST_F(LedgerReplicatorTest, ClaimDoesNotReplaceTheSuccessorThatTheOwnerHasNamed) {
   set_witnesses(make_set(1, {0, 1, 2}));
   LedgerReplicator& replicator = owner.modify_replicator();
-  replicator.raise_outbound_limit(replicator.open_entry({test_tenure, 0}), 30);
+  replicator.name_successor(replicator.open_tenure_entry(test_tenure), 30);
   ASSERT_TRUE(wait_for_commit(1ms));
   EXPECT_EQ(claim_tenure({0, 1}, /*claimant=*/10).value().successor, 30);
 }

@@ -105,7 +105,7 @@ OwnerId MembershipCluster::place_tunnel(const std::string& name, SaId sa_count) 
   SimulatedNode& node = *nodes.at(name);
   LedgerReplicator& replicator = node.get_ledger().modify_replicator();
   for (SaId sa_id = 1; sa_id <= sa_count; ++sa_id) {
-    replicator.raise_inbound_mark(replicator.open_entry({test_tenure, sa_id}), sa_id, {});
+    replicator.raise_inbound_mark(replicator.open_sa_entry(test_tenure, sa_id), sa_id, {});
   }
   proto::PlacementRecord placement;
   *placement.mutable_worker()->mutable_owner() = to_proto(node.get_owner());

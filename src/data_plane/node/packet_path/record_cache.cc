@@ -23,7 +23,7 @@ void RecordCache::update_generation() {
 }
 
 bool RecordCache::can_use_fast_path(HostedTunnel& tunnel, const InstalledSa& sa) const {
-  return !sa.uses_cbc() && !sa.is_lost() && tunnel.is_forwarding() &&
+  return !sa.uses_cbc() && sa.is_registered() && tunnel.is_forwarding() &&
          tunnel.egress.select_frontend() && !context_.queues.has_packets(tunnel.index);
 }
 
