@@ -6,7 +6,8 @@ GUEST_IMAGE := build/guest/initramfs.cpio
 # Where scripts/build-third-party.sh puts its results. Checkouts may share it.
 export IPSECGW_THIRD_PARTY ?= $(CURDIR)/build/third_party
 PREFIX := /usr/local
-PREVIOUS_RELEASE := 099c18dc31b11c8510dab038070c89912a378170
+RELEASE_0_4_0 := 099c18dc31b11c8510dab038070c89912a378170
+RELEASE_0_5_0 := 957c6c65ab1f1df55a75c7e26705aaa71e35f1da
 FUZZ_SECONDS := 600
 SIMULATOR := build/release/bin/ipsecgw-sim
 TIDY_PLUGIN := build/skip_system_headers.so
@@ -161,7 +162,8 @@ pin-mutants: simulator
 	$(PYTHON) -B scripts/check_mutants.py --pin
 
 previous-release: build
-	scripts/build-commit.sh previous $(PREVIOUS_RELEASE) ipsecgw ipsecgw-load
+	scripts/build-commit.sh 0.4.0 $(RELEASE_0_4_0) ipsecgw ipsecgw-load
+	scripts/build-commit.sh previous $(RELEASE_0_5_0) ipsecgw ipsecgw-load
 
 tsan-build: test-packages
 	cmake --preset tsan

@@ -1,4 +1,4 @@
-"""The upgrade of the previous release's example deployment, by the steps of the manual."""
+"""The upgrade of an earlier release's example deployment, by the steps of the manual."""
 
 import contextlib
 import time
@@ -11,7 +11,7 @@ from harness.cluster import (CLOUD_HOST, FRONTEND_CAPACITY, IPSECGW, ROUTER_MAC,
                              make_network_options, make_tunnel_options)
 from harness.namespace import NetworkNamespace
 from harness.office import get_prefix, probe_path
-from harness.previous_release import PREVIOUS_DIRECTORY, PREVIOUS_IPSECGW
+from harness.previous_release import RELEASE_DIRECTORIES, get_release_executable
 from harness.procedures import ROLES, run_store_command, wait_until_healthy
 from harness.process import wait_until
 from harness.routed_deployment import RoutedDeployment, make_machine
@@ -82,16 +82,18 @@ def wait_for_offices(offices: list[ConnectedOffice]) -> None:
         wait_until(office.probe_paths, f"{office.tunnel} carries packets both ways")
 
 
+@pytest.mark.parametrize("version", RELEASE_DIRECTORIES)
 def test_devices_return_after_the_upgrade(tmp_path: Path, resources: contextlib.ExitStack,
-                                          data_path: str) -> None:
+                                          data_path: str, version: str) -> None:
     deployment = RoutedDeployment(tmp_path, resources, machine_count=len(MACHINES),
                                   data_path=data_path, workers=1)
     new_inventory = deployment.inventory_fields
-    old_inventory = yaml.safe_load(
-        (PREVIOUS_DIRECTORY / "packaging/examples/inventory.yaml").read_text())
-    old_inventory |= {"data_path": data_path, "workers": 1}
-    old_inventory["frontend"]["capacity"] = FRONTEND_CAPACITY
-    deployment.executable, deployment.inventory_fields = PREVIOUS_IPSECGW, old_inventory
+    if version == "0.4.0":  # Later releases read the present example.
+        old_inventory = yaml.safe_load(
+            (RELEASE_DIRECTORIES[version] / "packaging/examples/inventory.yaml").read_text())
+        old_inventory["frontend"]["capacity"] = FRONTEND_CAPACITY
+        deployment.inventory_fields = old_inventory | {"data_path": data_path, "workers": 1}
+    deployment.executable = get_release_executable(version)
     deployment.generate_files(MACHINES).check_returncode()
     deployment.start_roles()
     cloud = create_cloud(deployment)
@@ -101,7 +103,8 @@ def test_devices_return_after_the_upgrade(tmp_path: Path, resources: contextlib.
 
     run_store_command(deployment, "backup", "before-upgrade.backup")
     deployment.executable = IPSECGW
-    assert "egress_check_addresses" in deployment.generate_files(MACHINES).stderr
+    if version == "0.4.0":
+        assert "egress_check_addresses" in deployment.generate_files(MACHINES).stderr
     deployment.inventory_fields = new_inventory
     deployment.generate_files(MACHINES).check_returncode()
     wait_for_offices(offices)

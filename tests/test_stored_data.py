@@ -22,12 +22,13 @@ from harness.store import make_etcdctl_command, read_log
 from stored_data_writer import kill_store_clients, list_history, list_resources
 
 SNAPSHOT_DIRECTORY = Path(__file__).with_name("stored_data")
-VERSIONS = ["0.2.0", "0.3.0", "0.4.0"]
+VERSIONS = ["0.2.0", "0.3.0", "0.4.0", "0.5.0"]
 DEFAULT_CLUSTER_OPTIONS = {"gateway_address": "127.0.0.2", "vxlan_address": "127.0.0.3"}
 # They describe what runs now, not what is stored.
 TRANSIENT_FIELDS = {"state", "node", "worker", "target_node", "fallback_node", "child_sa_count",
-                    "is_final"}
-CONNECTION_FIELDS = {"peer_endpoint"}
+                    "coverage", "is_final", "enforced_max_committed_rate",
+                    "enforced_max_committed_packet_rate"}
+CONNECTION_FIELDS = {"peer_endpoint", "key_exchange"}
 CLUSTER_KEY = "ipsecgw/cluster/"
 
 
@@ -153,7 +154,7 @@ def test_store_of_release_opens_whole(empty_cluster: Cluster, snapshot: Resource
         check_new_handshake(snapshot)
     logs = "".join(read_log(cluster, f"controller-{number}") for number in (1, 2, 3))
     assert "damaged" not in logs
-    assert "records to store format 3\n" in logs
+    assert " to store format 4\n" in logs
 
 
 @pytest.mark.parametrize("version", VERSIONS)

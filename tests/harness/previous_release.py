@@ -7,16 +7,20 @@ from pathlib import Path
 from harness.office import OfficeSite
 from harness.process import REPOSITORY_DIRECTORY
 
-# `make previous-release` builds it.
-PREVIOUS_DIRECTORY = REPOSITORY_DIRECTORY / "build/previous"
-PREVIOUS_IPSECGW = PREVIOUS_DIRECTORY / "build/release/bin/ipsecgw"
+# `make previous-release` builds them.
+RELEASE_DIRECTORIES = {"0.4.0": REPOSITORY_DIRECTORY / "build/0.4.0",
+                       "0.5.0": REPOSITORY_DIRECTORY / "build/previous"}
+
+
+def get_release_executable(version: str) -> Path:
+    return RELEASE_DIRECTORIES[version] / "build/release/bin/ipsecgw"
 
 
 class PreviousReleaseSite(OfficeSite):
     """Commands run executable, after command_prefix, until use_executable() is called."""
 
     def __init__(self, directory: Path, resources: contextlib.ExitStack,
-                 executable: Path = PREVIOUS_IPSECGW, command_prefix: Sequence[str] = (),
+                 executable: Path, command_prefix: Sequence[str] = (),
                  **cluster_options: str) -> None:
         self._executable = executable
         self._command_prefix = command_prefix

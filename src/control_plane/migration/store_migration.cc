@@ -40,6 +40,16 @@ std::optional<Marker> read_marker(std::string_view cluster_value) {
   return marker;
 }
 
+// Returns the value of a cluster record of format 3 in the current format, or else nullopt.
+std::optional<std::string> raise_cluster_format(std::string_view cluster_value) {
+  const std::size_t header_size = encode_serialized_record(cluster_record_key, "").size();
+  const std::string_view record = cluster_value.substr(std::min(header_size, cluster_value.size()));
+  if (cluster_value != encode_serialized_record(cluster_record_key, record, /*format=*/3)) {
+    return std::nullopt;
+  }
+  return encode_serialized_record(cluster_record_key, record);
+}
+
 bool is_generation_key(std::string_view store_key) {
   return std::ranges::any_of(generation_table_names, [&](std::string_view table) {
     return store_key.starts_with(get_table_prefix(table));
@@ -92,7 +102,9 @@ class StoreMigration {
       RETURN_IF_ERROR(write_redo_log(master_key, random));
     }
     RETURN_IF_ERROR(apply_redo_log());
-    return commit_with_cluster_value({}, marker_.cluster_value());
+    // Release 0.5.0 may have written the log.
+    return commit_with_cluster_value(
+        {}, raise_cluster_format(marker_.cluster_value()).value_or(marker_.cluster_value()));
   }
 
  private:
@@ -208,16 +220,27 @@ class StoreMigration {
 }  // namespace
 
 bool needs_migration(std::string_view cluster_value) {
-  return read_marker(cluster_value).has_value();
+  return read_marker(cluster_value) || raise_cluster_format(cluster_value);
 }
 
 Expected<void> migrate_store(MigrationStore& store, MasterKey master_key, RandomSource& random) {
   ASSIGN_OR_RETURN(const auto entries, store.read_prefix(cluster_record_key));
   if (entries.empty()) return {};
-  std::optional<Marker> marker = read_marker(entries.front().value.value());
-  if (!marker) return {};
-  return StoreMigration(store, std::move(*marker), entries.front().mod_revision)
-      .run_remaining_steps(master_key, random);
+  const StoreEvent& entry = entries.front();
+  if (std::optional<Marker> marker = read_marker(entry.value.value())) {
+    return StoreMigration(store, std::move(*marker), entry.mod_revision)
+        .run_remaining_steps(master_key, random);
+  }
+  const std::optional<std::string> value = raise_cluster_format(entry.value.value());
+  if (!value) return {};
+  RETURN_IF_ERROR(
+      open_master_key(decode_cluster_record(*value).value_or(proto::ClusterRecord()), master_key));
+  log_info("migrating the cluster record to store format {format}", int{store_format});
+  ASSIGN_OR_RETURN(
+      const Revision revision,
+      store.commit_transaction({{{entry.key, entry.mod_revision}}, {{entry.key, value}}}));
+  if (revision != 0) return {};
+  return make_error(ErrorCode::unavailable, "another process has written to the store");
 }
 
 }  // namespace ipsecgw::migration

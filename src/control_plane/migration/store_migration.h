@@ -9,6 +9,9 @@
 //
 // After an interruption, steps 1 and 2 start again from the unchanged records, and step 3
 // continues. Any number of processes may run it at once.
+//
+// Format 4 only adds fields and tables to format 3. So a store of format 3 needs just one step: its
+// cluster record is written again in format 4, which release 0.5.0 refuses.
 #pragma once
 
 #include <string_view>

@@ -119,6 +119,26 @@ TEST_F(StoreMigrationTest, GivesEachRecordAChecksumAndKeepsItsCreateRevision) {
   EXPECT_THAT(store.read_prefix("ipsecgw/migration/").value(), testing::IsEmpty());
 }
 
+TEST_F(StoreMigrationTest, RewritesOnlyTheClusterRecordOfFormat3) {
+  LegacyStore store;
+  ASSERT_TRUE(store.run_migration());
+  const std::string expected_value = get_cluster_value(store);
+  const std::string cluster =
+      store.read_table<proto::ClusterRecord>("cluster").at("").SerializeAsString();
+  store.put_value(std::string(cluster_record_key),
+                  encode_serialized_record(cluster_record_key, cluster, /*format=*/3));
+  const std::string tenant_key = "ipsecgw/tenants/acme";
+  const Revision tenant_revision =
+      store.put_value(tenant_key, encode_serialized_record(tenant_key, "", /*format=*/3));
+  ASSERT_TRUE(needs_migration(get_cluster_value(store)));
+
+  ASSERT_TRUE(store.run_migration());
+
+  EXPECT_EQ(get_cluster_value(store), expected_value);
+  EXPECT_EQ(store.entries.at(tenant_key).mod_revision, tenant_revision);
+  EXPECT_TRUE(store.read_table<proto::TenantRecord>("tenants").contains("acme"));
+}
+
 TEST_F(StoreMigrationTest, ChangesNothingInAMigratedOrEmptyStore) {
   LegacyStore store = original;
   ASSERT_TRUE(store.run_migration());

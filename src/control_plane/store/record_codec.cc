@@ -54,7 +54,7 @@ RecordStatus decode_record(std::string_view store_key, std::string_view value,
   if (!value.starts_with(record_signature) || !has_matching_checksum(store_key, value)) {
     return RecordStatus::damaged;
   }
-  if (value[format_offset] != store_format) return RecordStatus::later_format;
+  if (value[format_offset] > store_format) return RecordStatus::later_format;
   value.remove_prefix(format_offset + 1);
   return record.ParseFromArray(value.data(), static_cast<int>(value.size()))
              ? RecordStatus::intact

@@ -10,8 +10,10 @@ class Message;
 
 namespace ipsecgw {
 
-// A release that adds only fields and tables keeps it. Any other change needs a migration.
-inline constexpr char store_format = 3;
+// A process refuses a record of a later format. So a release increments this if earlier ones must
+// not run on its records, also if they would only ignore a new field. Any change other than a new
+// field or table needs a conversion in control_plane/migration.
+inline constexpr char store_format = 4;
 
 enum class RecordStatus { intact, damaged, later_format };
 

@@ -19,7 +19,7 @@
 namespace ipsecgw {
 namespace {
 
-constexpr std::uint32_t protocol_version = 2;
+constexpr std::uint32_t protocol_version = 3;
 constexpr int keepalive_interval_ms = 2000;
 // A node's statuses already reveal a broken connection, by staying unacknowledged. Each ping costs
 // an idle node more CPU time than a status.
