@@ -52,7 +52,9 @@ def test_frontends_of_one_machine_share_the_outside_interface(tmp_path: Path) ->
         cluster.run_json("tenant create acme")
         cluster.run_json("network create acme/prod", **make_network_options())
 
-        error = cluster.run_expecting_error("tunnel create acme/office", **make_tunnel_options())
+        # Each packet's headers would lower the limit.
+        error = cluster.run_expecting_error("tunnel create acme/office",
+                                            **make_tunnel_options(committed_packet_rate=1))
 
         limit = re.search(r"front-end group .* at most ([\d.]+) Mbit/s", error)
         assert limit, error

@@ -47,7 +47,7 @@ TEST_F(DryRunTest, TenantsDryRunAndQuotaMatchTheSchedulerWhereCapacityIsScarce) 
   TestControlPlane::Controller& scheduler = control_plane.get_controller(0);
   const FreeCapacityPublisher publisher(scheduler.context,
                                         {1, state.leases.get_condition(scheduler_lease_index)},
-                                        scheduler.service->get_reservations());
+                                        scheduler.service->get_reservations(), [] { return true; });
   post_json("/v1/tenants", {{"name", "other"}});
   post_json("/v1/tenants/other/networks", make_network(R"({"vni": 200})"));
   post_json("/v1/tenants/other/tunnels", make_tunnel(R"({"committed_rate": "900mbit"})"));

@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
 
 #include "control_plane/api/testing/api_service_fixture.h"
+#include "control_plane/scheduler/free_capacity.h"
 #include "control_plane/scheduler/member_roster.h"
 #include "control_plane/scheduler/transfer_recorder.h"
+#include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
 namespace {
@@ -152,6 +154,36 @@ TEST_F(MonitoringTest, TunnelWithoutFallbackIsAnUnreadyReason) {
   remove_node("n1");
 
   EXPECT_THAT(list_reasons(), testing::HasSubstr("no fallback node for 1 of 1 tunnels"));
+}
+
+TEST_F(MonitoringTest, LackOfTheFailureReserveIsAnUnreadyReason) {
+  const auto list_reasons = [&] { return get_json("/v1/cluster")["unready_reasons"].dump(); };
+  TestControlPlane::Controller& scheduler = control_plane.get_controller(0);
+  const FreeCapacityPublisher publisher(scheduler.context,
+                                        {1, state.leases.get_condition(scheduler_lease_index)},
+                                        scheduler.service->get_reservations(), [] { return true; });
+  ASSERT_LT(create_tunnels(30, {.rate = {100'000'000, 100}}), 30);
+  loop.run_for(1s);
+  EXPECT_THAT(list_reasons(), testing::Not(testing::HasSubstr("failure reserve")));
+
+  remove_node("n0");
+  EXPECT_THAT(list_reasons(), testing::HasSubstr("for its commitments and failure reserve"));
+
+  add_nodes(2);
+  loop.run_for(1min);
+  EXPECT_THAT(list_reasons(), testing::Not(testing::HasSubstr("failure reserve")));
+}
+
+TEST_F(MonitoringTest, MoveOfATunnelDoesNotFindASession) {
+  post_json(tunnels_path, make_tunnel());
+  const TunnelIndex index = state.get_tunnels_by_name().at({"acme", "office"});
+  proto::TunnelRecord session = *state.tunnels.find_record(index);
+  session.mutable_remote_session()->set_user("alice");
+  control_plane.put_record(&ClusterState::tunnels, index, session);
+  const WorkerId worker = to_worker_id(state.assignments.find_record(index)->worker());
+
+  EXPECT_EQ(send_request("POST", office_path + "/move").status, HttpStatus::not_found);
+  EXPECT_EQ(to_worker_id(state.assignments.find_record(index)->worker()), worker);
 }
 
 TEST_F(MonitoringTest, ChildSaCountIncludesChildrenThatOnlyReceive) {

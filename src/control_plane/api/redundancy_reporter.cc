@@ -46,6 +46,10 @@ std::vector<std::string> RedundancyReporter::list_losses(std::size_t live_contro
     losses.push_back(fmt::format("no fallback node for {} of {} tunnels", unprotected_count,
                                  state_.assignments.get_entries().size()));
   }
+  if (const proto::FreeCapacityRecord* record = state_.free_capacity.find_record("")) {
+    losses.insert(losses.end(), record->reserve_shortages().begin(),
+                  record->reserve_shortages().end());
+  }
   return losses;
 }
 

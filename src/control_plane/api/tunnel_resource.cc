@@ -133,6 +133,10 @@ Expected<void> move_tunnel(ApiCall& call) {
   const std::string node_name =
       call.body.read_optional("to", call.backend.cluster_reporter.make_node_name_parser())
           .value_or("");
+  // The scheduler does not tell tunnels from sessions, which share their names.
+  if (call.backend.context.state.get_tunnels_by_name().contains(call.resource)) {
+    RETURN_IF_ERROR(call.find_record<Tunnel>());
+  }
   proto::AdminRequest request;
   set_resource_name(request.mutable_move_tunnel()->mutable_tunnel(), call.resource);
   request.mutable_move_tunnel()->set_node(node_name);

@@ -497,6 +497,9 @@ Rate Catalog::get_required_headroom(const proto::TunnelRecord& tunnel) const {
   const auto previous = tunnels_.find({tunnel.tenant(), tunnel.name()});
   if (previous != tunnels_.end()) usage.remove_tunnel(previous->second);
   usage.add_tunnel(tunnel);
+  // The tenant's tunnels may exceed the limit without any request of its own, as after its first
+  // token. They must not lock out its users, whose sessions still cannot fill the cluster.
+  if (tunnel.has_remote_session()) usage.committed = usage.session_committed;
   return compute_quota_headroom(tenant.record, usage, tokens_.has_writable_token(tunnel.tenant()));
 }
 

@@ -1,5 +1,8 @@
 #include "control_plane/placement/shortage.h"
 
+#include <cmath>
+
+#include "shared/capacity/default_packet_rate.h"
 #include "shared/common/units.h"
 
 namespace ipsecgw {
@@ -28,10 +31,24 @@ tl::unexpected<Error> explain_shortage(const Rate& rate, std::string_view subjec
     return has_capacity(Rate::create_in_tier(rate.get_tier(), bits, 0));
   };
   if (!has_capacity_for_bits(rate.bits_per_second)) {
+    // The packet rate follows the bit rate, and may be the lower limit.
+    const bool is_default =
+        rate.packets_per_second == get_default_packet_rate(rate.bits_per_second);
+    const auto has_capacity_with_packets = [&](std::uint64_t bits) {
+      const double packets = static_cast<double>(rate.packets_per_second) *
+                             static_cast<double>(bits) / static_cast<double>(rate.bits_per_second);
+      return has_capacity(
+          Rate::create_in_tier(rate.get_tier(), bits,
+                               is_default ? get_default_packet_rate(bits) : std::llround(packets)));
+    };
+    const std::uint64_t max_bits =
+        find_largest_value(rate.bits_per_second, has_capacity_with_packets);
+    const std::string_view condition =
+        is_default ? " at the default packet rate" : " at this ratio of bits to packets";
     return make_field_error(
-        ErrorCode::resource_exhausted, "committed_rate", "{} exceeds {}, which is at most {}{}",
-        format_bit_rate(rate.bits_per_second), subject,
-        format_bit_rate(find_largest_value(rate.bits_per_second, has_capacity_for_bits)), advice);
+        ErrorCode::resource_exhausted, "committed_rate", "{} exceeds {}, which is at most {}{}{}",
+        format_bit_rate(rate.bits_per_second), subject, format_bit_rate(max_bits),
+        has_capacity_for_bits(max_bits + 1) ? condition : "", advice);
   }
   const auto has_capacity_for_packets = [&](std::uint64_t packets) {
     return has_capacity(Rate::create_in_tier(rate.get_tier(), rate.bits_per_second, packets));

@@ -6,12 +6,16 @@ namespace ipsecgw {
 
 void QuotaUsage::add_tunnel(const proto::TunnelRecord& tunnel) {
   ++tunnel_count;
-  committed += get_reserved_rate(tunnel);
+  const Rate rate = get_reserved_rate(tunnel);
+  committed += rate;
+  if (tunnel.has_remote_session()) session_committed += rate;
 }
 
 void QuotaUsage::remove_tunnel(const proto::TunnelRecord& tunnel) {
   --tunnel_count;
-  committed -= get_reserved_rate(tunnel);
+  const Rate rate = get_reserved_rate(tunnel);
+  committed -= rate;
+  if (tunnel.has_remote_session()) session_committed -= rate;
 }
 
 Expected<void> check_quotas(const proto::TenantRecord& tenant, const QuotaUsage& usage,

@@ -10,6 +10,7 @@ namespace ipsecgw {
 struct QuotaUsage {
   std::uint64_t tunnel_count = 0;
   Rate committed;
+  Rate session_committed;  // The part of committed that remote users' sessions have.
 
   void add_tunnel(const proto::TunnelRecord& tunnel);
   void remove_tunnel(const proto::TunnelRecord& tunnel);

@@ -25,6 +25,8 @@ FailureDomainIndex find_least_used_domain(const NodePool& pool) {
   return best;
 }
 
+}  // namespace
+
 Expected<void> check_failure_reserve(const NodePool& pool) {
   for (const PoolNode& node : pool.get_nodes()) {
     const Rate& deficit = node.deficit;
@@ -37,8 +39,6 @@ Expected<void> check_failure_reserve(const NodePool& pool) {
   }
   return {};
 }
-
-}  // namespace
 
 AssignmentPlanner::AssignmentPlanner(const ClusterState& state, ReservationTable& reservations,
                                      const NodePool& pool, std::uint64_t seed)

@@ -7,6 +7,9 @@
 
 namespace ipsecgw {
 
+// Fails if a node that is not draining lacks the capacity for its commitments and failure reserve.
+[[nodiscard]] Expected<void> check_failure_reserve(const NodePool& pool);
+
 // Each method updates the reservations and returns what the caller must store. A method that fails
 // changes nothing. Only repair_tunnel() ever exceeds a worker's capacity.
 class AssignmentPlanner {

@@ -91,12 +91,23 @@ TEST_P(ZoneAssignmentTest, FullPoolCarriesItsCommitmentsWithoutAZoneAndAnotherNo
 
 INSTANTIATE_TEST_SUITE_P(ZoneSizes, ZoneAssignmentTest, testing::Values(1, 3, 6));
 
+TEST_F(AssignmentTest, RefusalNamesARateThatFitsWithItsDefaultPacketRate) {
+  add_nodes(2, {.capacity = {3'000'000'000, 20'000}});
+  constexpr std::uint64_t bits_per_second = 5'000'000'000;
+
+  EXPECT_THAT(get_outcome(make_create_tunnel(
+                  {.rate = {bits_per_second, get_default_packet_rate(bits_per_second)}})),
+              HasSubstr("at most 80 Mbit/s at the default packet rate"));
+}
+
 TEST_F(AssignmentTest, RefusalNamesTheDimensionThatIsShort) {
   EXPECT_EQ(get_outcome(make_create_tunnel({})), "no active node can take the tunnel");
   add_nodes(2, {.worker_count = 2});
 
   EXPECT_THAT(get_outcome(make_create_tunnel({.rate = make_rate(501)})),
               AllOf(HasSubstr("committed_rate: 501 Mbit/s"), HasSubstr("at most 500 Mbit/s")));
+  EXPECT_THAT(get_outcome(make_create_tunnel({.rate = {1'000'000'000, 1'000'000'000}})),
+              HasSubstr("at most 500 kbit/s at this ratio of bits to packets"));
   EXPECT_THAT(get_outcome(make_create_tunnel({.rate = {1'000, 500'001}})),
               AllOf(HasSubstr("committed_packet_rate: 500001"), HasSubstr("at most 500000")));
   EXPECT_THAT(state.tunnels.get_entries(), IsEmpty());

@@ -13,10 +13,24 @@
 namespace ipsecgw {
 namespace {
 
+void add_reserve_shortages(const NodePool& pool, proto::FreeCapacityRecord& record) {
+  for (const Expected<void>& status :
+       {check_failure_reserve(pool), check_shared_commitments(pool, /*restartable_count=*/0)}) {
+    if (!status) record.add_reserve_shortages(status.error().message);
+  }
+  for (const auto& [name, group] : pool.get_frontend_groups().get_groups()) {
+    // A withdrawn or absent front end is a reason of its own.
+    if (group.get_frontend_count() == 0 || group.holds_commitments_if_all_active()) continue;
+    record.add_reserve_shortages(fmt::format(
+        "front-end group '{}' lacks the capacity for its commitments and failure reserve", name));
+  }
+}
+
 // Omits each capacity that has room for the default quota and for as much headroom.
 proto::FreeCapacityRecord describe_free_capacity(const NodePool& pool) {
   proto::FreeCapacityRecord record;
   if (pool.get_nodes().empty()) return record;
+  add_reserve_shortages(pool, record);
   const Rate max_rate = default_quotas.committed + default_quotas.committed;
   const PoolNode& node = pool.get_nodes().front();
   if (const double worker_count = count_free_workers(pool);
@@ -83,16 +97,28 @@ Rate find_default_rate_quota(const ClusterState& state, const proto::TenantRecor
 }  // namespace
 
 FreeCapacityPublisher::FreeCapacityPublisher(ControllerContext& context, Lease lease,
-                                             const ReservationTable& reservations)
+                                             const ReservationTable& reservations,
+                                             std::function<bool()> is_loaded)
     : context_(context),
       lease_(std::move(lease)),
       pool_(reservations.get_pool()),
+      is_loaded_(std::move(is_loaded)),
       timer_(context.loop) {
+  // A new fallback ends the previous reason for unreadiness, so a shortage must follow it at once.
+  subscription_ = context.state.assignments.add_listener(
+      [this](TunnelIndex /*index*/, const auto* previous, const auto* /*current*/) {
+        if (previous == nullptr || repair_timer_.is_pending()) return;
+        const auto is_active = [this](const proto::WorkerId& worker) {
+          return context_.state.is_owner_active(to_owner_id(worker.owner()));
+        };
+        if (is_active(previous->record.worker()) && is_active(previous->record.fallback())) return;
+        repair_timer_.start_once(0s, [this] { write_record(); });
+      });
   timer_.start_periodic(interval, [this] { write_record(); });
 }
 
 void FreeCapacityPublisher::write_record() {
-  if (is_writing_) return;
+  if (is_writing_ || !is_loaded_()) return;
   const auto& table = context_.state.free_capacity;
   const proto::FreeCapacityRecord record = describe_free_capacity(pool_);
   const proto::FreeCapacityRecord* stored = table.find_record("");

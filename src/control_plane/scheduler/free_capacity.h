@@ -1,5 +1,6 @@
 // A default quota ends at the capacity that stays free. The scheduler stores that capacity where it
 // is scarce, so that any controller can tell a tenant its quota without loading other tenants.
+// It also stores each lack of the failure reserve, which makes the cluster unready.
 #pragma once
 
 #include <optional>
@@ -14,9 +15,9 @@ class FreeCapacityPublisher {
  public:
   static constexpr Duration interval = 250ms;
 
-  // reservations must outlive this object.
+  // reservations must outlive this object. They are incomplete while is_loaded() is false.
   FreeCapacityPublisher(ControllerContext& context, Lease lease,
-                        const ReservationTable& reservations);
+                        const ReservationTable& reservations, std::function<bool()> is_loaded);
 
  private:
   void write_record();
@@ -24,8 +25,11 @@ class FreeCapacityPublisher {
   ControllerContext& context_;
   Lease lease_;
   const NodePool& pool_;
+  std::function<bool()> is_loaded_;
   bool is_writing_ = false;
   Timer timer_;
+  Timer repair_timer_{context_.loop};
+  Subscription subscription_;
   CallbackScope scope_;
 };
 

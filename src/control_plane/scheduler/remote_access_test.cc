@@ -664,6 +664,24 @@ TEST_F(RemoteAccessTest, WaitingSignInIsNotRefusedWhenTheFirstNodeReturns) {
   EXPECT_EQ(get_outcome(request), "ok");
 }
 
+TEST_F(RemoteAccessTest, SessionsUnderADefaultQuotaTakeHalfOfWhatTheTunnelsLeave) {
+  // The tunnels leave 250 Mbit/s of 3 Gbit/s.
+  ASSERT_EQ(get_outcome(make_create_tenant("other")), "ok");
+  ASSERT_EQ(get_outcome(make_create_network({"other", "prod"}, 2)), "ok");
+  ASSERT_EQ(create_tunnels(40, {.rate = {50'000'000, 100}, .network = {"other", "prod"}}), 40);
+  ASSERT_EQ(create_tunnels(15, {.rate = {50'000'000, 100}}), 15);
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}, 10'000'000), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
+  proto::AdminRequest token_creation;
+  token_creation.mutable_create_token()->set_tenant("acme");
+  token_creation.mutable_create_token()->set_name("admin");
+  ASSERT_EQ(get_outcome(token_creation), "ok");
+
+  for (int count = 0; count < 12; ++count) ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
+
+  EXPECT_THAT(get_outcome(make_sign_in("alice")), HasSubstr("the capacity that stays free"));
+}
+
 TEST_F(RemoteAccessTest, SessionReplacesOnlyADeadOneAtTheQuota) {
   ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
   ASSERT_EQ(create_user("alice"), "ok");

@@ -24,7 +24,8 @@ struct Scheduler::Components {
         traffic_collector(context, lease, report_watermark),
         usage_trimmer(context, lease, report_watermark),
         load_publisher(context, lease),
-        free_capacity_publisher(context, lease, admin_service.get_reservations()),
+        free_capacity_publisher(context, lease, admin_service.get_reservations(),
+                                [this] { return admin_service.is_loaded(); }),
         member_roster(context, lease),
         loss_timer(context.loop) {
     loss_timer.start_periodic(LivenessTimings(failure_timeout).heartbeat_interval, [this] {
