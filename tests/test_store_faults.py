@@ -6,6 +6,7 @@ import itertools
 import os
 import shutil
 import signal
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -19,8 +20,9 @@ from harness.loopback_site import LoopbackSite
 from harness.process import run_command, run_in_background, wait_until
 from harness.served_store import ServedStore
 from harness.store import (STORE_MEMBERS, get_members, kill_processes, list_tenant_names,
-                           put_filler, read_log, require_lossless_tunnel, run_attached_scenario,
-                           serve_members, wait_for_voters)
+                           make_etcdctl_command, put_filler, put_stored_value, read_log,
+                           require_lossless_tunnel, run_attached_scenario, serve_members,
+                           wait_for_voters)
 
 CREATE_CHILD_SA = 36
 
@@ -153,6 +155,41 @@ def test_full_quota_is_named_and_one_command_repairs_it(cluster: Cluster, tmp_pa
         cluster.run_json("tenant create later")
 
 
+def test_store_above_its_quota_starts_and_is_repaired(new_cluster: Cluster) -> None:
+    new_cluster.run_json("cluster up", nodes=2, controllers=1, frontends=1)
+    for _ in range(5):
+        assert put_filler(new_cluster, 1_000_000) == ""
+    kill_processes(new_cluster, *STORE_MEMBERS)
+    for _ in range(2):  # The second start has the alarm.
+        with serve_members(new_cluster, *STORE_MEMBERS, quota_bytes="4M"):
+            wait_for_voters(new_cluster)
+            assert "space exceeded" in put_filler(new_cluster, 1)
+
+    with serve_members(new_cluster, "store-1", "store-2"):
+        config = new_cluster.state_directory / "config" / "controller-1.yaml"
+        assert new_cluster.run_json("store repair", lost="store-3", config=config)["has_quorum"]
+        new_cluster.run_json("store repair")
+        wait_until(lambda: new_cluster.try_command("tenant create later"), "there is space")
+
+
+def test_controller_leaves_a_repair_in_progress_to_its_command(new_cluster: Cluster) -> None:
+    start_without_store(new_cluster)
+    with serve_members(new_cluster, *STORE_MEMBERS, quota_bytes="4M"):
+        wait_for_voters(new_cluster)
+        wait_until(lambda: "space exceeded" in put_filler(new_cluster, 200_000),
+                   "the quota is exceeded")
+        members = get_members(new_cluster)
+        for name in ("store-1", "store-2"):  # The first steps of `store repair`.
+            etcdctl = make_etcdctl_command(new_cluster, name)
+            run_command([*etcdctl, "compact", "--physical", members[name]["revision"]], check=False)
+            run_command([*etcdctl, "defrag"])
+
+        time.sleep(3)  # A controller looks for a member to shrink each second.
+
+        assert "space exceeded" in put_filler(new_cluster, 1)
+        assert get_members(new_cluster)["store-3"]["size_bytes"] >= members["store-3"]["size_bytes"]
+
+
 def test_member_that_was_paused_during_repair_needs_no_second_repair(
         new_cluster: Cluster, resources: contextlib.ExitStack) -> None:
     store = ServedStore(new_cluster, resources)
@@ -228,28 +265,66 @@ def test_rekey_completes_in_a_full_store(new_cluster: Cluster) -> None:
             assert PayloadType.SA in site.peer.ike._exchange_encrypted(CREATE_CHILD_SA, request)
 
 
-def test_full_disk_is_named_and_store_returns_with_space(tmp_path: Path) -> None:
-    data_directory = tmp_path / "cluster" / "data"
+@contextlib.contextmanager
+def start_cluster_on_small_disk(directory: Path) -> Iterator[tuple[Cluster, list[str]]]:
+    """Yield a cluster whose store has 1 GB, and the prefix of a command that sees that disk."""
+    data_directory = directory / "cluster" / "data"
     data_directory.mkdir(parents=True)
     script = 'mount -t tmpfs -o size=1g tmpfs "$0"; echo mounted; exec sleep infinity'
-    log_path = tmp_path / "mount.log"
+    log_path = directory / "mount.log"
     with run_in_background(["unshare", "--mount", "sh", "-ec", script, data_directory],
                            log_path) as holder:
         wait_until(lambda: "mounted" in log_path.read_text(), "the tmpfs is mounted")
         prefix = ["nsenter", f"--target={holder.pid}", "--mount"]
-        with manage_cluster(tmp_path / "cluster", prefix) as cluster:
+        with manage_cluster(directory / "cluster", prefix) as cluster:
             cluster.run_json("cluster up")
-            with require_lossless_tunnel(cluster):
-                run_command([*prefix, "cp", "/dev/zero", data_directory / "filler"], check=False)
-                acknowledged_names = create_tenants_until_refused(cluster)
+            yield cluster, prefix
 
-                kill_processes(cluster, *(cluster.list_processes().keys() & STORE_MEMBERS))
-                assert "its disk is full" in cluster.run_expecting_error("cluster up")
 
-                run_command([*prefix, "rm", data_directory / "filler"])
-                cluster.run_json("cluster up")
-                cluster.run_json("tenant create later")
-                assert acknowledged_names <= list_tenant_names(cluster)
+def test_full_disk_is_named_and_store_returns_with_space(tmp_path: Path) -> None:
+    with start_cluster_on_small_disk(tmp_path) as (cluster, prefix):
+        filler_path = cluster.state_directory / "data" / "filler"
+        with require_lossless_tunnel(cluster):
+            run_command([*prefix, "cp", "/dev/zero", filler_path], check=False)
+            acknowledged_names = create_tenants_until_refused(cluster)
+
+            kill_processes(cluster, *(cluster.list_processes().keys() & STORE_MEMBERS))
+            assert "its disk is full" in cluster.run_expecting_error("cluster up")
+
+            run_command([*prefix, "rm", filler_path])
+            cluster.run_json("cluster up")
+            cluster.run_json("tenant create later")
+            assert acknowledged_names <= list_tenant_names(cluster)
+
+
+def test_repair_is_refused_without_disk_space_for_a_copy(tmp_path: Path) -> None:
+    with start_cluster_on_small_disk(tmp_path) as (cluster, prefix):
+        for index in range(20):
+            put_stored_value(cluster, f"filler-{index}", bytes(1_000_000))
+        filler_path = cluster.state_directory / "data" / "filler"
+        free_byte_count = int(run_command(
+            [*prefix, "df", "--block-size=1", "--output=avail", filler_path.parent]
+        ).stdout.split()[-1])
+        run_command([*prefix, "fallocate", f"--length={free_byte_count - 15_000_000}", filler_path])
+
+        assert "MB for a copy" in cluster.run_expecting_error("store repair")
+
+        assert set(STORE_MEMBERS) <= cluster.list_processes().keys()
+        run_command([*prefix, "rm", filler_path])
+        cluster.run_json("store repair")
+
+
+def test_member_deletes_the_copy_of_an_interrupted_defragmentation(tmp_path: Path) -> None:
+    with start_cluster_on_small_disk(tmp_path) as (cluster, prefix):
+        kill_processes(cluster, *STORE_MEMBERS)
+        copy_path = cluster.state_directory / "data/store-1/member/snap/db.tmp.123"
+        run_command([*prefix, "cp", "/dev/zero", copy_path], check=False)
+
+        with run_in_background([*prefix, IPSECGW, "serve", "store", "--config",
+                                cluster.state_directory / "config/store-1.yaml"],
+                               tmp_path / "store-1.log"):
+            wait_until(lambda: "no quorum" in get_members(cluster)["store-1"]["problem"],
+                       "store-1 has disk space, and waits for the others")
 
 
 def create_tenants_until_refused(cluster: Cluster) -> set[str]:

@@ -55,9 +55,9 @@ def wait_for_voters(cluster: Cluster, count: int = len(STORE_MEMBERS)) -> None:
                f"{count} store members vote")
 
 
-def make_etcdctl_command(cluster: Cluster) -> list[object]:
+def make_etcdctl_command(cluster: Cluster, name: str = "store-1") -> list[object]:
     credentials = cluster.credentials_directory
-    return ["etcdctl", "--endpoints", "https://" + get_members(cluster)["store-1"]["endpoint"],
+    return ["etcdctl", "--endpoints", "https://" + get_members(cluster)[name]["endpoint"],
             "--cacert", credentials / "store-ca.pem", "--cert", credentials / "store.pem",
             "--key", credentials / "store.key"]
 

@@ -1,6 +1,6 @@
 #include "control_plane/controller/space_repair_finisher.h"
 
-#include "control_plane/store_admin/maintenance.h"
+#include "control_plane/store_admin/space_repair.h"
 #include "shared/common/log.h"
 
 namespace ipsecgw {

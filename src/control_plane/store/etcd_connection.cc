@@ -166,6 +166,11 @@ bool has_space_alarm(const etcd::StatusResponse& status) {
   });
 }
 
+bool is_store_full_error(const Error& error) {
+  return error.message.ends_with("database space exceeded") ||
+         error.message.find(store_full_message) != std::string::npos;
+}
+
 std::unique_ptr<EtcdConnection> EtcdConnection::create(EventLoop& loop,
                                                        const EtcdOptions& options) {
   return std::make_unique<GrpcEtcdConnection>(loop, options);

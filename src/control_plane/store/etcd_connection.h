@@ -19,6 +19,8 @@ inline constexpr std::string_view store_full_message =
 [[nodiscard]] proto::etcd::TxnRequest make_barrier_request();
 
 [[nodiscard]] bool has_space_alarm(const proto::etcd::StatusResponse& status);
+// Whether etcd has refused a write for its quota.
+[[nodiscard]] bool is_store_full_error(const Error& error);
 
 // member_index is taken modulo the number of members. Callbacks run on the event loop, and not
 // after the connection is destroyed. A member in standby fails calls with failed_precondition.

@@ -7,6 +7,7 @@
 #include "control_plane/store/etcd_connection.h"
 #include "control_plane/store/etcd_member_monitor.h"
 #include "control_plane/store/etcd_watcher.h"
+#include "control_plane/store/quota_barrier.h"
 #include "control_plane/store/record_codec.h"
 #include "control_plane/store/record_key.h"
 #include "control_plane/store/store_generation.h"
@@ -83,8 +84,7 @@ class EtcdStore final : public ReplicatedStore {
         },
         member_count_, list_boundary_keys());
     tick_timer_.start_periodic(tick_interval, [this] { handle_tick(); });
-    status_timer_.start_periodic(
-        status_interval, [this] { refresh_space_alarm(watcher_->get_member_index(), [] {}); });
+    status_timer_.start_periodic(status_interval, [this] { poll_space_alarm(); });
   }
 
   void commit_transaction(Transaction transaction, CommitCallback callback) override {
@@ -97,7 +97,7 @@ class EtcdStore final : public ReplicatedStore {
 
   void synchronize_watch(SynchronizeCallback callback) override {
     is_barrier_queued_ = true;
-    probe_watch([this, callback = std::move(callback)](bool is_synchronized) {
+    enqueue_read([this, callback = std::move(callback)](bool is_synchronized) {
       if (!is_synchronized) return callback(false);
       unverified_reads_.push_back(
           {watcher_->get_revision(), loop_.get_time() + read_timeout, callback});
@@ -105,10 +105,11 @@ class EtcdStore final : public ReplicatedStore {
     });
   }
 
+  // Controllers run without a store that accepts no write, as in an outage.
   void probe_watch(SynchronizeCallback callback) override {
-    IPSECGW_CHECK(watcher_, "start_watch() must precede a read");
-    queued_reads_.push_back(std::move(callback));
-    schedule_flush();
+    enqueue_read([this, callback = std::move(callback)](bool is_synchronized) {
+      callback(is_synchronized && quota_state_ != QuotaState::exceeded_for_nested_puts);
+    });
   }
 
   void read_value(const std::string& key, ReadCallback callback) override {
@@ -127,7 +128,7 @@ class EtcdStore final : public ReplicatedStore {
   }
 
   [[nodiscard]] StoreDiagnosis get_diagnosis() const override {
-    if (is_full_) return {.is_full = true, .cause = std::string(store_full_message)};
+    if (is_full()) return {.is_full = true, .cause = std::string(store_full_message)};
     return {.cause = standby_reason_.empty() ? member_monitor_.describe_faults() : standby_reason_};
   }
 
@@ -194,12 +195,24 @@ class EtcdStore final : public ReplicatedStore {
     SynchronizeCallback callback;
   };
 
-  void refresh_space_alarm(std::size_t member_index, Task on_refresh) {
-    connection_->call_status(member_index,
-                             [this, on_refresh = std::move(on_refresh)](const auto& status) {
-                               is_full_ = status && has_space_alarm(*status);
-                               on_refresh();
-                             });
+  void enqueue_read(SynchronizeCallback callback) {
+    IPSECGW_CHECK(watcher_, "start_watch() must precede a read");
+    queued_reads_.push_back(std::move(callback));
+    schedule_flush();
+  }
+
+  [[nodiscard]] bool is_full() const { return quota_state_ != QuotaState::available; }
+
+  void refresh_quota_state() {
+    is_barrier_queued_ = true;
+    enqueue_read([](bool /*is_synchronized*/) {});
+  }
+
+  // The status may be older than the latest barrier, so it only prompts another one.
+  void poll_space_alarm() {
+    connection_->call_status(watcher_->get_member_index(), [this](const auto& status) {
+      if (status && has_space_alarm(*status) != is_full()) refresh_quota_state();
+    });
   }
 
   // Damage may be on one member's disk only, so it is another reason to ask the next member.
@@ -274,7 +287,7 @@ class EtcdStore final : public ReplicatedStore {
 
   void send_batch(PendingBatch& pending) {
     // AdminClient then refuses changes, and what remains keeps the tunnels running.
-    if (is_full_) pending.batch.exempt_from_quota();
+    if (is_full()) pending.batch.exempt_from_quota();
     connection_->call_txn(
         start_attempt(pending.attempts),
         pending.batch.prepare_request(watcher_->get_revision(), rollback_fence_),
@@ -330,14 +343,8 @@ class EtcdStore final : public ReplicatedStore {
       }
       standby_reason_.clear();
       watcher_->record_store_revision(response->header().revision());
-      const auto accept_revision = [this, revision = response->header().revision()] {
-        if (!read_->revision) read_->revision = revision;
-        settle_read();
-      };
-      if (!is_full_) return accept_revision();
-      // A change that follows a repair must not be refused for an alarm that the repair cleared.
-      refresh_space_alarm(*read_->attempts.member_index,
-                          read_->attempts.scope.bind_callback(accept_revision));
+      if (!read_->revision) read_->revision = response->header().revision();
+      settle_read();
     };
     const std::size_t member_index = start_attempt(read_->attempts);
     const auto send_range = [=, this] {
@@ -345,10 +352,12 @@ class EtcdStore final : public ReplicatedStore {
                               read_->attempts.scope.bind_callback(handle_response));
     };
     if (!read_->needs_barrier) return send_range();
-    connection_->call_txn(member_index, make_barrier_request(),
-                          read_->attempts.scope.bind_callback([=, this](const auto& result) {
-                            result ? send_range() : fail_attempt(read_->attempts, result.error());
-                          }));
+    call_quota_barrier(*connection_, member_index,
+                       read_->attempts.scope.bind_callback([=, this](const auto& state) {
+                         if (!state) return fail_attempt(read_->attempts, state.error());
+                         quota_state_ = *state;
+                         send_range();
+                       }));
   }
 
   // A read that is sent afterwards tells whether the watch merely lags.
@@ -466,6 +475,7 @@ class EtcdStore final : public ReplicatedStore {
     attempts.has_failed = true;
     last_error_ = error.message;
     if (error.code == ErrorCode::failed_precondition) standby_reason_ = error.message;
+    if (is_store_full_error(error) && !is_full()) refresh_quota_state();
   }
 
   // An overdue request may also mean that the member which serves the watch is stalled.
@@ -522,7 +532,7 @@ class EtcdStore final : public ReplicatedStore {
   std::uint64_t mirror_cluster_id_ = 0;
   bool is_mirror_withheld_ = false;  // Its generation is about to end, so nothing may start in it.
   std::map<std::uint64_t, std::uint64_t> reported_cluster_generations_;  // By store ID.
-  bool is_full_ = false;
+  QuotaState quota_state_ = QuotaState::available;                       // At the latest barrier.
   std::string standby_reason_;
   TimePoint last_read_time_;
   std::string last_error_ = "none";

@@ -28,12 +28,14 @@ Transaction make_creation(const std::string& key, const std::string& value = "va
 
 class EtcdStoreTest : public testing::Test {
  protected:
-  EtcdStoreTest() {
+  // A quota of zero selects etcd's default.
+  explicit EtcdStoreTest(std::size_t quota_byte_count = 0) {
     const TlsCredentials credentials = issue_credentials(authority_, "store");
     directory_.write_file("ca.pem", credentials.ca_certificate);
     directory_.write_file("store.pem", credentials.certificate);
     directory_.write_file("store.key", credentials.private_key);
-    for (std::uint16_t index = 0; index < member_count; ++index) start_member(index);
+    for (std::uint16_t index = 0; index < member_count; ++index)
+      start_member(index, quota_byte_count);
     connect_store();
   }
 
@@ -44,16 +46,17 @@ class EtcdStoreTest : public testing::Test {
     }
   }
 
-  void start_member(std::uint16_t index) {
+  void start_member(std::uint16_t index, std::size_t quota_byte_count) {
     options_.endpoints.push_back({address_, static_cast<std::uint16_t>(first_client_port + index)});
     const std::string command = fmt::format(
         "cd '{0}' && exec etcd --name m{2} --pre-vote --heartbeat-interval 25 "
+        "--quota-backend-bytes {4} "
         "--election-timeout 250 --client-cert-auth --trusted-ca-file ca.pem --cert-file store.pem "
         "--key-file store.key --listen-client-urls https://{3} --advertise-client-urls https://{3} "
         "--listen-peer-urls http://{1}:742{2} --initial-advertise-peer-urls http://{1}:742{2} "
         "--initial-cluster m0=http://{1}:7420,m1=http://{1}:7421,m2=http://{1}:7422 2>m{2}.log",
         directory_.get_path().string(), address_.to_string(), index,
-        options_.endpoints.back().to_string());
+        options_.endpoints.back().to_string(), quota_byte_count);
     const pid_t pid = fork();
     if (pid == 0) {
       prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -269,6 +272,49 @@ TEST_F(EtcdStoreTest, LateCopyOfBatchDoesNotRecreateDeletedKey) {
   send_request();
 
   EXPECT_FALSE(values_.contains("Key1"));
+}
+
+class FullEtcdStoreTest : public EtcdStoreTest {
+ protected:
+  static constexpr std::size_t quota_byte_count = 1'000'000;
+
+  FullEtcdStoreTest() : EtcdStoreTest(quota_byte_count) {}
+
+  // It uses another event loop, so store_ polls nothing meanwhile.
+  void raise_space_alarm() {
+    AsioEventLoop other_loop;
+    const auto connection = EtcdConnection::create(other_loop, options_);
+    proto::etcd::TxnRequest request;
+    add_put(request, "filler", std::string(quota_byte_count, 'x'));
+    std::optional<bool> is_refused = false;
+    ASSERT_TRUE(run_until(other_loop, [&] {
+      if (is_refused != false) return is_refused.has_value();
+      is_refused.reset();
+      connection->call_txn(0, request, [&](const auto& response) {
+        is_refused = !response && is_store_full_error(response.error());
+      });
+      return false;
+    }));
+  }
+};
+
+TEST_F(FullEtcdStoreTest, FirstSynchronizationFindsTheAlarmAndAnOutageKeepsIt) {
+  ASSERT_FALSE(store_->get_diagnosis().is_full);
+  raise_space_alarm();
+
+  synchronize_watch();
+
+  EXPECT_TRUE(store_->get_diagnosis().is_full);
+  for (const pid_t pid : pids_) kill(pid, SIGKILL);
+  int failure_count = 0;
+  const auto count_failure = [&](bool is_synchronized) {
+    failure_count += is_synchronized ? 0 : 1;
+  };
+  ASSERT_TRUE(run_until(loop_, [&] {
+    store_->synchronize_watch(count_failure);
+    return failure_count > 0;
+  }));
+  EXPECT_TRUE(store_->get_diagnosis().is_full);
 }
 
 }  // namespace

@@ -64,7 +64,7 @@ etcd::TxnRequest RollbackFence::plan_new_generation(const std::string& stored_va
     add_comparison(request, last_client_write_.key, etcd::Compare::LESS,
                    last_client_write_.revision);
   }
-  // etcd charges only top-level puts to its quota.
+  // A store in QuotaState::exceeded accepts only nested puts.
   etcd::TxnRequest& writes = *request.add_success()->mutable_txn();
   for (const std::string_view table_name : generation_table_names) {
     if (table_name == "sessions") continue;

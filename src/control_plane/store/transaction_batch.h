@@ -26,8 +26,7 @@ class TransactionBatch {
   // evaluates all conditions of a request before any write, so they must not name another's writes.
   [[nodiscard]] bool add_transaction(const Transaction& transaction);
   [[nodiscard]] bool is_full() const;
-  // Lets a full store apply the request. etcd refuses only one with a put outside a nested
-  // transaction.
+  // Nests every put, which lets a store in QuotaState::exceeded apply the request.
   void exempt_from_quota();
 
   // The caller has seen every update up to watch_revision, and find_outcomes() found none in them.

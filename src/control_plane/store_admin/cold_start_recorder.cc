@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "control_plane/store/etcd_connection.h"
 #include "control_plane/store/unknown_vnis.h"
 #include "control_plane/store_admin/data_directory.h"
 #include "control_plane/store_admin/etcd_command.h"
@@ -9,6 +10,7 @@
 #include "control_plane/store_admin/learner_join.h"
 #include "control_plane/store_admin/peer_probe.h"
 #include "control_plane/store_admin/repair_generation.h"
+#include "control_plane/store_admin/space_repair.h"
 #include "shared/common/process.h"
 
 namespace ipsecgw {
@@ -30,9 +32,14 @@ Expected<void> write_cold_start(StoreClient& client, const Endpoint& endpoint,
   RETURN_IF_ERROR(client.check_quorum(endpoint));
   proto::etcd::TxnRequest request;
   const auto [key, value] = encode_unknown_vnis_record();
-  // etcd charges only top-level puts to its quota.
-  add_put_operation(*request.add_success()->mutable_txn(), key, value);
-  RETURN_IF_ERROR(client.call_method(endpoint, etcd_methods::txn, request));
+  add_put_operation(request, key, value);
+  auto response = client.call_method(endpoint, etcd_methods::txn, request);
+  if (!response && is_store_full_error(response.error())) {
+    // The alarm survives a restart, and refuses the put even without a quota.
+    RETURN_IF_ERROR(clear_space_alarms(client, endpoint));
+    response = client.call_method(endpoint, etcd_methods::txn, request);
+  }
+  RETURN_IF_ERROR(response);
   if (min_generation > 0) RETURN_IF_ERROR(raise_store_generation(client, endpoint, min_generation));
   return {};
 }
@@ -45,8 +52,9 @@ Expected<void> record_cold_start(const StoreConfig& config, std::uint32_t min_ge
   StoreConfig private_config = config;
   private_config.metrics_endpoint.reset();  // It would report the member as healthy.
   StoreClient client(config.tls.credentials);
-  for (ChildProcess etcd(make_etcd_command(private_config,
-                                           {"--listen-client-urls=" + format_store_url(endpoint)}));
+  for (ChildProcess etcd(make_etcd_command(
+           private_config,
+           {"--listen-client-urls=" + format_store_url(endpoint), no_quota_option}));
        etcd.is_running(); std::this_thread::sleep_for(record_retry_interval)) {
     if (!write_cold_start(client, endpoint, min_generation)) continue;
     // After an interrupted join. Otherwise no learner is promoted while this member leads, because

@@ -84,6 +84,16 @@ Expected<void> DataDirectory::resolve_staged_copies() const {
   return delete_directory(get_rebuild_path());
 }
 
+Expected<void> DataDirectory::delete_defragmentation_copies() const {
+  std::error_code error;
+  for (const auto& entry : fs::directory_iterator(get_database_path().parent_path(), error)) {
+    if (entry.path().filename().string().starts_with("db.tmp")) {
+      RETURN_IF_ERROR(delete_directory(entry.path()));
+    }
+  }
+  return {};
+}
+
 proto::StoreDisk DataDirectory::inspect_disk() const {
   const RaftLog log = read_raft_log(get_member_path());
   proto::StoreDisk disk;

@@ -23,6 +23,8 @@ class DataDirectory {
   // Installs a copy that commit_join() has accepted, and deletes every other staged one. No etcd
   // may be running.
   [[nodiscard]] Expected<void> resolve_staged_copies() const;
+  // Deletes what an etcd that ended during a defragmentation has left. No etcd may be running.
+  [[nodiscard]] Expected<void> delete_defragmentation_copies() const;
   [[nodiscard]] proto::StoreDisk inspect_disk() const;
   [[nodiscard]] Expected<void> read_key_versions(const KeyVersionVisitor& visit_version) const;
   // Fails unless the file system has room for an etcd whose database has database_size bytes.

@@ -7,6 +7,9 @@ namespace ipsecgw {
 // etcd takes a snapshot whenever it has applied more entries than this since the last one.
 inline constexpr int etcd_snapshot_entry_count = 10'000;
 
+// An override for an etcd that only this process calls, whose writes must succeed in a full store.
+inline constexpr const char* no_quota_option = "--quota-backend-bytes=-1";
+
 [[nodiscard]] std::string format_store_url(const Endpoint& endpoint);
 [[nodiscard]] Expected<Endpoint> parse_store_url(std::string_view url);
 

@@ -3,19 +3,15 @@
 #include <fmt/format.h>
 
 #include <array>
-#include <map>
 #include <set>
 #include <thread>
 
 #include "control_plane/store/etcd_connection.h"
-#include "control_plane/store/space_polling.h"
 #include "control_plane/store_admin/etcd_command.h"
-#include "control_plane/store_admin/log_erasure.h"
 #include "control_plane/store_admin/member_comparison.h"
 #include "control_plane/store_admin/peer_probe.h"
 #include "control_plane/store_admin/repair_generation.h"
 #include "control_plane/store_admin/standby_server.h"
-#include "shared/common/log.h"
 
 namespace ipsecgw {
 namespace {
@@ -24,36 +20,12 @@ namespace etcd = proto::etcd;
 
 constexpr Duration recovery_timeout = 30s;
 constexpr Duration poll_interval = 100ms;
-constexpr int no_space_alarm = 1;
 
 std::string find_member_name(StoreClient& client, const Endpoint& endpoint, std::uint64_t id) {
   const auto list = client.call_method(endpoint, etcd_methods::list_members);
   if (!list) return {};
   for (const etcd::Member& member : list->members()) {
     if (member.id() == id) return member.name();
-  }
-  return {};
-}
-
-Expected<void> compact_history(StoreClient& client, const Endpoint& endpoint) {
-  ASSIGN_OR_RETURN(const auto status, client.call_method(endpoint, etcd_methods::status));
-  etcd::CompactionRequest request;
-  request.set_revision(status.header().revision());
-  request.set_physical(true);
-  const auto response = client.call_method(endpoint, etcd_methods::compact, request);
-  if (response || response.error().message.ends_with("has been compacted")) return {};
-  return make_unexpected(response.error());
-}
-
-Expected<void> clear_space_alarms(StoreClient& client, const Endpoint& endpoint) {
-  ASSIGN_OR_RETURN(const auto list, client.call_method(endpoint, etcd_methods::alarm));
-  for (const etcd::AlarmResponse::Alarm& alarm : list.alarms()) {
-    if (alarm.alarm() != no_space_alarm) continue;
-    etcd::AlarmRequest request;
-    request.set_action(etcd::AlarmRequest::DEACTIVATE);
-    request.set_member_id(alarm.member_id());
-    request.set_alarm(no_space_alarm);
-    RETURN_IF_ERROR(client.call_method(endpoint, etcd_methods::alarm, request));
   }
   return {};
 }
@@ -216,53 +188,6 @@ Expected<void> remove_store_member(StoreClient& client, const std::vector<Endpoi
     RETURN_IF_ERROR(client.call_method(quorum_member, etcd_methods::remove_member, removal));
   }
   return {};
-}
-
-Expected<void> finish_space_repair(StoreClient& client, const std::vector<Endpoint>& endpoints) {
-  std::multimap<std::int64_t, Endpoint> members_by_size;
-  for (const Endpoint& endpoint : endpoints) {
-    if (!client.check_quorum(endpoint)) continue;
-    ASSIGN_OR_RETURN(const auto status, client.call_method(endpoint, etcd_methods::status));
-    members_by_size.emplace(status.db_size(), endpoint);
-  }
-  if (members_by_size.size() <= endpoints.size() / 2) return {};
-  const auto median = std::next(members_by_size.begin(), std::ssize(endpoints) / 2);
-  const auto first_large = members_by_size.upper_bound(2 * median->first);
-  if (first_large == members_by_size.end()) return {};
-  for (auto member = first_large; member != members_by_size.end(); ++member) {
-    log_warning("shrinking store member {}, which has missed a repair", member->second.to_string());
-    RETURN_IF_ERROR(client.call_method(member->second, etcd_methods::defragment));
-  }
-  return clear_space_alarms(client, median->second);
-}
-
-Expected<void> reclaim_store_space(StoreClient& client, const std::vector<Endpoint>& endpoints) {
-  ASSIGN_OR_RETURN(const Endpoint quorum_member, client.find_quorum_member(endpoints));
-  bool are_all_defragmented = true;
-  for (const Endpoint& endpoint : endpoints) {
-    if (!client.check_quorum(endpoint)) {
-      are_all_defragmented = false;
-      continue;
-    }
-    // Only the member that is asked waits until it has deleted the old revisions.
-    RETURN_IF_ERROR(compact_history(client, endpoint));
-    RETURN_IF_ERROR(client.call_method(endpoint, etcd_methods::defragment));
-  }
-  RETURN_IF_ERROR(clear_space_alarms(client, quorum_member));
-  // Controllers refuse creations until they have read every member's new size.
-  std::this_thread::sleep_for((std::ssize(endpoints) + 1) *
-                              (space_poll_interval + space_request_timeout));
-  ASSIGN_OR_RETURN(const bool needs_erasure, has_retired_master_key(client, quorum_member));
-  if (!needs_erasure) return {};
-  log_info("erasing the ciphertexts of old master keys from the logs, which takes about a minute");
-  const Expected<void> erasure = are_all_defragmented
-                                     ? erase_raft_logs(client, endpoints)
-                                     : make_error(ErrorCode::unavailable, "a member has no quorum");
-  if (erasure) return {};
-  return make_error(ErrorCode::unavailable,
-                    "the space is reclaimed, but ciphertexts of old master keys may remain; repair "
-                    "again when every member runs: {}",
-                    erasure.error().message);
 }
 
 }  // namespace ipsecgw

@@ -40,16 +40,4 @@ struct StoreMemberReport {
                                                  const std::vector<Endpoint>& endpoints,
                                                  const std::string& name);
 
-// Discards old revisions, shrinks the database of each running member in turn, and clears the alarm
-// with which a full store refuses writes. After a rotation of the master key, it then erases the
-// Raft logs, which needs every member.
-[[nodiscard]] Expected<void> reclaim_store_space(StoreClient& client,
-                                                 const std::vector<Endpoint>& endpoints);
-
-// A member that was paused or cut off during reclaim_store_space() keeps its large file, and can
-// raise the alarm again. Shrinks each file that is over twice as large as those of a majority, and
-// then clears the alarm. Does nothing if there is none.
-[[nodiscard]] Expected<void> finish_space_repair(StoreClient& client,
-                                                 const std::vector<Endpoint>& endpoints);
-
 }  // namespace ipsecgw

@@ -16,7 +16,7 @@ Expected<std::uint32_t> raise_store_generation(StoreClient& client, const Endpoi
   proto::etcd::TxnRequest request;
   add_revision_comparison(request, store_generation_key,
                           stored.kvs().empty() ? 0 : stored.kvs(0).mod_revision());
-  // etcd charges only top-level puts to its quota, and a repair must work on a full store.
+  // A store in QuotaState::exceeded accepts only nested puts.
   proto::etcd::TxnRequest& writes = *request.add_success()->mutable_txn();
   add_put_operation(writes, store_generation_key, encode_store_generation(generation));
   ASSIGN_OR_RETURN(const auto response, client.call_method(endpoint, etcd_methods::txn, request));

@@ -9,6 +9,7 @@
 #include "control_plane/store_admin/data_directory.h"
 #include "control_plane/store_admin/etcd_command.h"
 #include "control_plane/store_admin/etcd_version.h"
+#include "control_plane/store_admin/free_space_reporter.h"
 #include "control_plane/store_admin/learner_join.h"
 #include "control_plane/store_admin/peer_probe.h"
 #include "control_plane/store_admin/standby_server.h"
@@ -73,7 +74,8 @@ class StoreStarter {
     }
     status_.set_is_disk_full(!directory_.check_free_space());
     ASSIGN_OR_RETURN(server_, StandbyServer::start(config_, status_));
-    return {};
+    // The server has the client endpoint, which shows that no etcd runs on this directory.
+    return directory_.delete_defragmentation_copies();
   }
 
   Expected<bool> attempt_start() {
@@ -211,6 +213,7 @@ Expected<void> run_store(const StoreConfig& config) {
   clear_etcd_environment();
   RETURN_IF_ERROR(check_installed_etcd());
   RETURN_IF_ERROR(create_private_directory(config.data_directory));
+  ASSIGN_OR_RETURN(const FileDescriptor reporter_pipe, start_free_space_reporter(config));
   // A second process on this directory would delete the staged files of the first. etcd does not
   // inherit the lock, but has its own.
   const FileDescriptor lock(open(config.data_directory.c_str(), O_RDONLY | O_CLOEXEC));

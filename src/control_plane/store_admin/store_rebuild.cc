@@ -36,6 +36,7 @@ std::invoke_result_t<Operation, Endpoint> run_with_private_etcd(const StoreConfi
   ASSIGN_OR_RETURN(const Endpoint endpoint, find_private_endpoint());
   overrides.push_back("--data-dir=" +
                       DataDirectory(config.data_directory).get_rebuild_path().string());
+  overrides.emplace_back(no_quota_option);
   overrides.emplace_back("--listen-peer-urls=https://127.0.0.1:0");
   overrides.push_back("--listen-client-urls=" + format_store_url(endpoint));
   const TimePoint deadline = Clock::now() + start_timeout;

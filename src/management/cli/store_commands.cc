@@ -9,6 +9,7 @@
 #include "control_plane/store_admin/member_comparison.h"
 #include "control_plane/store_admin/record_rewrite.h"
 #include "control_plane/store_admin/repair_generation.h"
+#include "control_plane/store_admin/space_repair.h"
 #include "management/cli/connection.h"
 #include "management/cli/generation_reports.h"
 #include "management/cli/text_output.h"
