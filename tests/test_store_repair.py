@@ -492,6 +492,9 @@ def test_each_repair_increments_the_generation_and_an_emptied_store_needs_a_rest
     shutil.rmtree(new_cluster.state_directory / "data")
     store.start_processes(*store.names, "controller-1")
     store.wait_for_problem("store-1", "run `store restore`")
+    wait_until(lambda: "--revive all" in new_cluster.run_expecting_error(
+        f"store restore {tmp_path}/backup"), "a majority of the members answers")
+    assert not any(report["generation"] for report in store.get_reports().values())
     wait_until(lambda: new_cluster.try_command(f"store restore {tmp_path}/backup", revive="all"),
                "a majority of the members answers")
 

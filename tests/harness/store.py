@@ -64,7 +64,7 @@ def make_etcdctl_command(cluster: Cluster, name: str = "store-1") -> list[object
 
 def encode_record(key: str, serialized_record: bytes) -> bytes:
     """Return the stored value of a record. key includes "ipsecgw/"."""
-    content = b"\3" + serialized_record
+    content = b"\4" + serialized_record
     return b"\2gw" + zlib.crc32(key.encode() + content).to_bytes(4, "big") + content
 
 

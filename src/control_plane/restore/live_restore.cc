@@ -3,6 +3,7 @@
 #include "control_plane/restore/restore_requests.h"
 #include "control_plane/scheduler/dry_run.h"
 #include "control_plane/scheduler/response_index.h"
+#include "control_plane/scheduler/retired_vnis.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -15,34 +16,13 @@ constexpr std::size_t max_batch_byte_count = 256'000;
 // Of plans that were cut short by a refusal, in a row and without any change in between.
 constexpr int max_stalled_plan_count = 3;
 constexpr int max_plan_count = 100;
+constexpr Duration plan_retry_interval = 1s;
+constexpr Duration vni_release_timeout = 5s;
 
 Error describe_refusal(const proto::AdminRequest& request, const Error& error) {
   return {error.code, "",
           fmt::format("{} of '{}' is refused: {}", request.audit_entry().operation(),
                       request.audit_entry().resource(), error.to_string())};
-}
-
-// Returns requests in an order in which the scheduler accepts each. One that is refused, such as a
-// lower quota, is tried again after the others.
-Expected<Requests> order_requests(const ModelContext& context, const PoolOptions& pool,
-                                  Requests requests) {
-  if (requests.empty()) return requests;
-  DryRun dry_run(context, pool, /*tenant=*/"");
-  if (pool.max_node_count > 0) dry_run.ignore_capacity();  // The autoscaler can add to it.
-  while (dry_run.load_next_record()) {
-  }
-  Requests ordered;
-  while (!requests.empty()) {
-    const std::size_t previous_count = ordered.size();
-    std::optional<Error> first_refusal;
-    for (proto::AdminRequest& request : std::exchange(requests, {})) {
-      const Expected<void> outcome = dry_run.check_request(request);
-      if (!outcome && !first_refusal) first_refusal = describe_refusal(request, outcome.error());
-      (outcome ? ordered : requests).push_back(std::move(request));
-    }
-    if (first_refusal && ordered.size() == previous_count) return make_unexpected(*first_refusal);
-  }
-  return ordered;
 }
 
 const proto::AdminRequest& get_change(const proto::AdminRequest& request) {
@@ -53,15 +33,48 @@ bool is_tenant_write(const proto::AdminRequest& request) {
   return get_change(request).has_create_tenant() || get_change(request).has_update_tenant();
 }
 
+Expected<void> check_vnis_released(const ClusterState& state, const Requests& requests) {
+  std::set<std::string> new_tenants;
+  for (const proto::AdminRequest& request : requests) {
+    const proto::AdminRequest& change = get_change(request);
+    if (change.has_create_tenant()) new_tenants.insert(change.create_tenant().name());
+    if (!change.has_create_network()) continue;
+    const proto::NetworkRecord& network = change.create_network();
+    const Expected<void> status =
+        check_vni_released(state, network, new_tenants.contains(network.tenant()));
+    if (!status) return make_unexpected(describe_refusal(request, status.error()));
+  }
+  return {};
+}
+
+std::size_t count_machines(const ClusterState& state) {
+  return state.frontends.get_entries().size() +
+         std::ranges::count_if(state.nodes.get_entries(), [&](const auto& entry) {
+           return state.is_owner_active(entry.first);
+         });
+}
+
+// The machines that a restore has asked the autoscaler for.
+struct PoolGrowth {
+  std::size_t step_count = 0;
+  std::size_t target_count = 0;  // For count_machines(), at the end of the step.
+  TimePoint deadline;
+  bool has_ended = false;  // The pool is at its maximum, or its machines do not start.
+};
+
 class LiveRestore {
  public:
-  LiveRestore(EventLoop& loop, const LiveStoreAccess& store, const OpenedBackup& backup,
+  LiveRestore(EventLoop& loop, const LiveStoreAccess& store, const LoadedBackup& backup,
               const RestoreOptions& options)
       : loop_(loop), store_(store), backup_(backup), options_(options) {}
 
   Expected<std::size_t> apply_configuration() {
     ASSIGN_OR_RETURN(Requests requests, plan_requests());
     RETURN_IF_ERROR(record_restore());
+    // Only the scheduler knows them, and it has just named them.
+    if (!withdrawn_frontends_.empty()) {
+      ASSIGN_OR_RETURN(requests, plan_requests());
+    }
     const Expected<void> status = run_plans(std::move(requests));
     if (status) return change_count_;
     return make_error(status.error().code,
@@ -70,23 +83,96 @@ class LiveRestore {
   }
 
  private:
+  // Returns requests that the scheduler accepts now, with the machines that run.
   Expected<Requests> plan_requests() {
-    ASSIGN_OR_RETURN(const ClusterState* state, store_.read_state());
-    ASSIGN_OR_RETURN(Requests requests, plan_restore_requests(backup_, *state, options_.revived));
-    return order_requests(
-        {loop_, random_, *state, backup_.keys.master_key, options_.peer_address_rules},
-        options_.pool, std::move(requests));
+    PoolGrowth growth;
+    for (TimePoint vni_deadline = TimePoint::max();; store_.wait_for(plan_retry_interval)) {
+      ASSIGN_OR_RETURN(const ClusterState* state, store_.read_state());
+      ASSIGN_OR_RETURN(Requests planned, plan_restore_requests(backup_, *state, options_.revived));
+      Expected<Requests> requests = order_requests(*state, std::move(planned));
+      const TimePoint time = loop_.get_time();
+      if (requests) {
+        const Expected<void> status = check_vnis_released(*state, *requests);
+        if (status) return requests;
+        vni_deadline = std::min(vni_deadline, time + vni_release_timeout);
+        if (time >= vni_deadline) return make_unexpected(status.error());
+        continue;
+      }
+      if (!shortage_ || options_.pool.max_node_count == 0 || growth.has_ended) return requests;
+      RETURN_IF_ERROR(continue_growth(count_machines(*state), *shortage_, growth));
+    }
+  }
+
+  // Returns requests in an order in which the scheduler accepts each. One that is refused, such as
+  // a lower quota, is tried again after the others.
+  Expected<Requests> order_requests(const ClusterState& state, Requests requests) {
+    if (requests.empty()) return requests;
+    DryRun dry_run({loop_, random_, state, backup_.keys.master_key, options_.peer_address_rules},
+                   options_.pool, /*tenant=*/"");
+    dry_run.set_withdrawn_frontends(withdrawn_frontends_);
+    while (dry_run.load_next_record()) {
+    }
+    Requests ordered;
+    while (!requests.empty()) {
+      const std::size_t previous_count = ordered.size();
+      std::optional<Error> first_refusal;
+      for (proto::AdminRequest& request : std::exchange(requests, {})) {
+        const Expected<void> outcome = dry_run.check_request(request);
+        if (!outcome && !first_refusal) {
+          first_refusal = describe_refusal(request, outcome.error());
+          shortage_ = dry_run.get_shortage();
+        }
+        (outcome ? ordered : requests).push_back(std::move(request));
+      }
+      if (first_refusal && ordered.size() == previous_count) return make_unexpected(*first_refusal);
+    }
+    return ordered;
+  }
+
+  // A shortage names only the machines for one request, so each step starts twice as many nodes.
+  // The request is repeated, because a new scheduler does not know it.
+  Expected<void> continue_growth(std::size_t machine_count, const Shortage& shortage,
+                                 PoolGrowth& growth) {
+    if (machine_count >= growth.target_count) {
+      growth.step_count =
+          shortage.lacks_frontend
+              ? 1
+              : std::max({2 * growth.step_count, shortage.node_count, std::size_t{1}});
+      growth.target_count = machine_count + growth.step_count;
+      growth.deadline = loop_.get_time() + 2 * options_.pool.start_timeout;
+    }
+    proto::AdminRequest request;
+    request.mutable_grow_pool()->set_node_count(
+        static_cast<std::uint32_t>(growth.target_count - machine_count));
+    request.mutable_grow_pool()->set_needs_frontend(shortage.lacks_frontend);
+    ASSIGN_OR_RETURN(const proto::AdminResponse response, exchange_request(std::move(request)));
+    growth.has_ended = !to_outcome(response) || loop_.get_time() >= growth.deadline;
+    return {};
   }
 
   Expected<void> record_restore() {
-    proto::RequestBatchRecord batch;
-    proto::AdminRequest& request = *batch.add_requests();
-    *request.mutable_request_id() = to_proto(RequestId::generate(random_));
+    proto::AdminRequest request;
     request.set_record_audit_entry(true);
     *request.mutable_audit_entry() =
-        make_restore_audit_entry(backup_.backup, options_.revived, loop_.get_wall_time());
-    ASSIGN_OR_RETURN(const auto result, store_.run_batch(batch));
-    return to_outcome(result.responses(0));
+        make_restore_audit_entry(backup_.revision, options_.revived, loop_.get_wall_time());
+    return exchange_request(std::move(request)).and_then(to_outcome);
+  }
+
+  Expected<proto::AdminResponse> exchange_request(proto::AdminRequest request) {
+    *request.mutable_request_id() = to_proto(RequestId::generate(random_));
+    proto::RequestBatchRecord batch;
+    *batch.add_requests() = std::move(request);
+    ASSIGN_OR_RETURN(const auto result, exchange_batch(batch));
+    return result.responses(0);
+  }
+
+  Expected<proto::RequestBatchRecord> exchange_batch(const proto::RequestBatchRecord& batch) {
+    ASSIGN_OR_RETURN(auto result, store_.run_batch(batch));
+    withdrawn_frontends_.clear();
+    for (const proto::Id128& id : result.withdrawn_frontends()) {
+      withdrawn_frontends_.insert(to_incarnation_id(id));
+    }
+    return result;
   }
 
   Expected<void> run_plans(Requests requests) {
@@ -135,7 +221,7 @@ class LiveRestore {
           loop_.get_wall_time().time_since_epoch() / 1ms);
       requests[request_id] = &request;
     }
-    ASSIGN_OR_RETURN(const auto result, store_.run_batch(batch));
+    ASSIGN_OR_RETURN(const auto result, exchange_batch(batch));
     for (const proto::AdminResponse& response : result.responses()) {
       if (const Expected<void> outcome = to_outcome(response)) {
         ++change_count_;
@@ -149,9 +235,11 @@ class LiveRestore {
 
   EventLoop& loop_;
   const LiveStoreAccess& store_;
-  const OpenedBackup& backup_;
+  const LoadedBackup& backup_;
   const RestoreOptions& options_;
   SecureRandom random_;
+  std::set<IncarnationId> withdrawn_frontends_;
+  std::optional<Shortage> shortage_;  // What could lift the refusal of the latest dry run.
   std::size_t change_count_ = 0;
   std::optional<Error> refusal_;  // The first of the current plan.
 };
@@ -159,18 +247,18 @@ class LiveRestore {
 }  // namespace
 
 Expected<std::size_t> apply_backup_configuration(EventLoop& loop, const LiveStoreAccess& store,
-                                                 const OpenedBackup& backup,
+                                                 const LoadedBackup& backup,
                                                  const RestoreOptions& options) {
   return LiveRestore(loop, store, backup, options).apply_configuration();
 }
 
-proto::AuditEntry make_restore_audit_entry(const proto::Backup& backup, RevivedCredentials revived,
+proto::AuditEntry make_restore_audit_entry(Revision backup_revision, RevivedCredentials revived,
                                            WallTime time) {
   proto::AuditEntry entry;
   entry.set_unix_milliseconds(time.time_since_epoch() / 1ms);
   entry.set_is_operator(true);
   entry.set_operation("restore_backup");
-  entry.set_details(fmt::format("revision {}, revive {}", backup.revision(),
+  entry.set_details(fmt::format("revision {}, revive {}", backup_revision,
                                 revived_credential_names.at(static_cast<std::size_t>(revived))));
   return entry;
 }

@@ -15,18 +15,20 @@ struct LiveStoreAccess {
   // Returns batch with its requests replaced by their responses, in any order.
   std::function<Expected<proto::RequestBatchRecord>(const proto::RequestBatchRecord& batch)>
       run_batch;
+  std::function<void(Duration)> wait_for;
 };
 
 // Returns the number of changes. It first checks all of them as the scheduler would, so a refusal
-// changes nothing, unless a concurrent change causes it. A repeat finishes an interrupted call.
-// loop gives only the time.
+// changes nothing, unless a concurrent change causes it. The machines that the changes need
+// are started, and their VNIs released, before the first change. A repeat finishes an interrupted
+// call. loop gives only the time.
 [[nodiscard]] Expected<std::size_t> apply_backup_configuration(EventLoop& loop,
                                                                const LiveStoreAccess& store,
-                                                               const OpenedBackup& backup,
+                                                               const LoadedBackup& backup,
                                                                const RestoreOptions& options);
 
 // Returns the entry that records the restore in the audit log.
-[[nodiscard]] proto::AuditEntry make_restore_audit_entry(const proto::Backup& backup,
+[[nodiscard]] proto::AuditEntry make_restore_audit_entry(Revision backup_revision,
                                                          RevivedCredentials revived, WallTime time);
 
 }  // namespace ipsecgw

@@ -11,7 +11,9 @@
 #include "control_plane/scheduler/testing/admin_harness.h"
 #include "control_plane/store/certificate_secrets.h"
 #include "control_plane/store/cluster_record.h"
+#include "control_plane/store/remote_users.h"
 #include "control_plane/store/tunnel_secrets.h"
+#include "control_plane/store/unknown_vnis.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -23,7 +25,8 @@ using testing::HasSubstr;
 
 class LiveRestoreTest : public testing::Test, public AdminHarness {
  protected:
-  LiveRestoreTest() {
+  explicit LiveRestoreTest(const PoolOptions& pool_options = {})
+      : AdminHarness(pool_options), pool_options_(pool_options) {
     for (std::size_t index = 0; index < TestControlPlane::controller_count; ++index) {
       TestControlPlane::Controller& controller = control_plane.get_controller(index);
       runners_.emplace_back(controller.context, controller.client);
@@ -31,7 +34,7 @@ class LiveRestoreTest : public testing::Test, public AdminHarness {
     proto::ClusterRecord cluster;
     set_master_key(cluster, master_key_, random);
     control_plane.put_record(&ClusterState::cluster, "", cluster);
-    add_nodes(3);
+    if (pool_options.max_node_count == 0) add_nodes(3);
     confirmation_timer_.start_periodic(10ms, [this] { confirm_steering_tables(); });
   }
 
@@ -167,21 +170,38 @@ class LiveRestoreTest : public testing::Test, public AdminHarness {
     }
   }
 
-  [[nodiscard]] OpenedBackup open_saved_backup() const {
-    return open_backup(backup_, state, key_versions_).value();
+  [[nodiscard]] LoadedBackup open_saved_backup() const {
+    return open_backup(make_backup_stream(backup_), state, key_versions_)
+        .and_then(load_backup)
+        .value();
   }
 
   // Returns the number of changes, or the error.
   std::string restore(RevivedCredentials revived = none) {
     const LiveStoreAccess access{[this] { return &state; },
-                                 std::bind_front(&LiveRestoreTest::run_batch, this)};
-    const Expected<std::size_t> count =
-        apply_backup_configuration(loop, access, open_saved_backup(), {.revived = revived});
+                                 std::bind_front(&LiveRestoreTest::run_batch, this),
+                                 [this](Duration duration) { loop.run_for(duration); }};
+    const Expected<std::size_t> count = apply_backup_configuration(
+        loop, access, open_saved_backup(), {.revived = revived, .pool = pool_options_});
     return count ? std::to_string(*count) : count.error().message;
+  }
+
+  // TestControlPlane sends them only to the scheduler.
+  void send_frontend_statuses() {
+    for (const auto& [incarnation, entry] : state.frontends.get_entries()) {
+      proto::ControlMessage message;
+      *message.mutable_frontend_status()->mutable_frontend() = entry.record;
+      message.mutable_frontend_status()->set_is_unready(withdrawn_frontends_.contains(incarnation));
+      for (std::size_t index = 0; index < TestControlPlane::controller_count; ++index) {
+        control_plane.get_controller(index).client.handle_message(
+            {.incarnation = incarnation, .role = Role::frontend}, message);
+      }
+    }
   }
 
   Expected<proto::RequestBatchRecord> run_batch(const proto::RequestBatchRecord& batch) {
     RETURN_IF_ERROR(before_batch_(batch));
+    send_frontend_statuses();
     control_plane.put_record(&ClusterState::request_batch, "", batch);
     loop.run_for(100ms);
     const auto get_result = [this] { return *state.request_batch.find_record(""); };
@@ -189,11 +209,13 @@ class LiveRestoreTest : public testing::Test, public AdminHarness {
     return get_result();
   }
 
+  const PoolOptions pool_options_;
   const SecretBytes key_versions_ = SecretBytes(MasterKey::key_size, 0x4d);
   const MasterKey master_key_{key_versions_};
   std::deque<RequestBatchRunner> runners_;
   Timer confirmation_timer_{loop};
   proto::Backup backup_;
+  std::set<IncarnationId> withdrawn_frontends_;
   std::int64_t audit_time_ = 0;
   std::function<Expected<void>(const proto::RequestBatchRecord&)> before_batch_ =
       [](const auto& /*batch*/) { return Expected<void>(); };
@@ -338,9 +360,222 @@ TEST_F(LiveRestoreTest, RefusesVniThatAFrontendMayStillForwardForAnotherTenant) 
   delete_tenant("other");
   ASSERT_NE(state.retired_vnis.find_entry(10), nullptr);
 
-  EXPECT_THAT(restore(all), HasSubstr("VNI 10 may still be forwarded"));
+  const Revision expected_revision = state.get_revision();
+
+  EXPECT_THAT(restore(all), HasSubstr("VNI 10 is still being removed"));
 
   EXPECT_EQ(state.networks.find_entry(10), nullptr);
+  EXPECT_EQ(state.get_revision(), expected_revision);
+}
+
+TEST_F(LiveRestoreTest, DeletesNoNetworkWhoseVniItCannotUseAgain) {
+  create_tenant("shop", 1, 10);
+  take_backup();
+  apply_request(make_delete_network({"shop", "prod"}));
+  apply_request(make_create_network({"shop", "renamed"}, 10));
+  const auto [key, value] = encode_unknown_vnis_record();
+  control_plane.put_raw_value(key, value);
+  loop.run_for(100ms);
+  const Revision expected_revision = state.get_revision();
+
+  EXPECT_THAT(restore(), HasSubstr("confirm-frontends"));
+
+  EXPECT_EQ(state.get_revision(), expected_revision);
+}
+
+class FrontendCapacityRestoreTest : public LiveRestoreTest {
+ protected:
+  // The backup needs two of the three front ends, and the third as the reserve.
+  FrontendCapacityRestoreTest() {
+    for (int index = 0; index < 3; ++index)
+      control_plane.add_frontend("edge", {100'000'000, 1'000'000});
+    proto::AdminRequest request = make_create_network({"acme", "edge"}, 2);
+    request.mutable_create_network()->set_frontend_group("edge");
+    loop.run_for(1s);
+    apply_request(request);
+    EXPECT_EQ(create_tunnels(tunnel_count, {.network = {"acme", "edge"}}), tunnel_count);
+    take_backup();
+    for (int number = 0; number < tunnel_count; ++number) {
+      apply_request(make_delete_tunnel({"acme", fmt::format("t{}", number)}));
+    }
+  }
+
+  static constexpr int tunnel_count = 120;
+};
+
+TEST_F(FrontendCapacityRestoreTest, CountsEachActiveFrontend) {
+  EXPECT_EQ(restore(tunnels), std::to_string(tunnel_count));
+}
+
+TEST_F(FrontendCapacityRestoreTest, IsRefusedBeforeAnyChangeIfAFrontendIsWithdrawn) {
+  for (const auto& [incarnation, entry] : state.frontends.get_entries()) {
+    if (entry.record.group().name() == "edge") withdrawn_frontends_ = {incarnation};
+  }
+  control_plane.set_withdrawn_frontends(withdrawn_frontends_);
+  loop.run_for(100ms);
+
+  EXPECT_THAT(restore(tunnels), HasSubstr("front-end group 'edge'"));
+
+  EXPECT_TRUE(state.get_tunnels_by_name().empty());
+}
+
+class AutoscaledRestoreTest : public LiveRestoreTest {
+ protected:
+  // The backup needs six nodes, of which two still run.
+  AutoscaledRestoreTest()
+      : LiveRestoreTest({.max_node_count = 6,
+                         .min_node_count = 2,
+                         .scale_in_delay = 10s,
+                         .start_timeout = 30s,
+                         .forecast_horizon = 0s}) {
+    run_idle_pool(5s);
+    for (std::uint32_t number = 0; number < tunnel_count; ++number) {
+      apply_request(make_create_tunnel({.number = number, .rate = {900'000'000, 100}}));
+    }
+    take_backup();
+    for (std::uint32_t number = 0; number < tunnel_count; ++number) {
+      apply_request(make_delete_tunnel({"acme", fmt::format("t{}", number)}));
+    }
+    create_tunnel({.number = 99}, "key 99");
+    run_idle_pool(2min);
+    EXPECT_EQ(fleet.get_machine_count(), 2);
+  }
+
+  void run_idle_pool(Duration duration) {
+    for (const TimePoint end = loop.get_time() + duration; loop.get_time() < end;) {
+      fleet.report_load([](TunnelIndex /*index*/) { return 0.0; });
+      loop.run_for(250ms);
+    }
+  }
+
+  static constexpr std::uint32_t tunnel_count = 4;
+};
+
+TEST_F(AutoscaledRestoreTest, WaitsForTheNodesThatItNeeds) {
+  fleet.set_start_policy([](const auto& /*name*/) { return SimulatedFleet::StartBehavior{20s}; });
+
+  EXPECT_EQ(restore(tunnels), std::to_string(tunnel_count + 1));
+}
+
+TEST_F(AutoscaledRestoreTest, ChangesNothingIfTheNodesDoNotStart) {
+  fleet.set_start_policy(
+      [](const auto& /*name*/) { return SimulatedFleet::StartBehavior{.is_failure = true}; });
+
+  EXPECT_THAT(restore(tunnels), HasSubstr("create_tunnel of 'acme/t1' is refused"));
+
+  EXPECT_THAT(state.get_tunnels_by_name(), ElementsAre(testing::Key(QualifiedName{"acme", "t99"})));
+}
+
+class RadiusRestoreTest : public LiveRestoreTest {
+ protected:
+  RadiusRestoreTest() {
+    proto::AdminRequest request;
+    proto::RemoteEndpointRecord& endpoint = *request.mutable_create_endpoint();
+    endpoint.set_tenant("acme");
+    endpoint.set_name("prod");
+    *endpoint.add_address_pools() = to_proto(IpPrefix::parse("10.9.1.0/24").value());
+    endpoint.mutable_tunnel_template()->mutable_committed_rate()->set_bits_per_second(1'000'000);
+    endpoint.mutable_tunnel_template()->mutable_committed_rate()->set_packets_per_second(100);
+    *endpoint.add_radius_servers() = to_proto(Endpoint::parse("192.168.0.5:1812").value());
+    endpoint.set_encrypted_radius_secret(master_key_.encrypt_secret(
+        get_radius_secret_context(endpoint), as_byte_span("secret"), random));
+    endpoint.add_group_routes()->set_group("external");
+    *endpoint.mutable_group_routes(0)->mutable_prefix() =
+        to_proto(IpPrefix::parse("192.168.0.0/28").value());
+    apply_request(request);
+  }
+
+  [[nodiscard]] const proto::RemoteEndpointRecord& get_endpoint() const {
+    return *state.endpoints.find_record(1);
+  }
+
+  void update_endpoint(const std::vector<std::string>& paths, const auto& change_record) {
+    proto::AdminRequest request;
+    change_record(*request.mutable_update_endpoint()->mutable_endpoint() = get_endpoint());
+    request.mutable_update_endpoint()->mutable_paths()->Add(paths.begin(), paths.end());
+    apply_request(request);
+  }
+
+  void update_user(const std::vector<std::string>& paths, const auto& change_record) {
+    proto::AdminRequest request;
+    change_record(*request.mutable_update_user()->mutable_user() = *find_user());
+    request.mutable_update_user()->mutable_paths()->Add(paths.begin(), paths.end());
+    apply_request(request);
+  }
+
+  [[nodiscard]] const proto::UserRecord* find_user() const {
+    return state.users.find_record({"acme", "ada"});
+  }
+};
+
+TEST_F(RadiusRestoreTest, KeepsAUserThatWasCreatedToBlockTheServersUser) {
+  take_backup();
+  apply_request(make_create_network({"acme", "later"}, 2));
+  create_user("ada", "");
+  update_user({"is_revoked", "networks"}, [](proto::UserRecord& user) {
+    user.set_is_revoked(true);
+    user.set_networks(0, "later");
+  });
+
+  EXPECT_EQ(restore(), "2");
+
+  ASSERT_NE(find_user(), nullptr);
+  EXPECT_TRUE(find_user()->is_revoked());
+  EXPECT_EQ(restore(), "0");
+  EXPECT_EQ(restore(all), "1");
+  EXPECT_EQ(find_user(), nullptr);
+}
+
+TEST_F(RadiusRestoreTest, DeletedUserReturnsWithoutCredentialsAndBlocksNobody) {
+  create_user("ada", "laptop.example");
+  take_backup();
+  proto::AdminRequest request;
+  request.mutable_delete_user()->set_tenant("acme");
+  request.mutable_delete_user()->set_name("ada");
+  apply_request(request);
+
+  EXPECT_EQ(restore(), "1");
+
+  EXPECT_FALSE(find_user()->is_revoked());
+  EXPECT_FALSE(find_user()->has_certificate_id());
+  EXPECT_EQ(restore(), "0");
+}
+
+TEST_F(RadiusRestoreTest, RestoresTheServiceAddress) {
+  update_endpoint({"address_pools"}, [](proto::RemoteEndpointRecord& endpoint) {
+    *endpoint.add_address_pools() = to_proto(IpPrefix::parse("10.9.0.0/24").value());
+    endpoint.mutable_address_pools()->SwapElements(0, 1);
+  });
+  take_backup();
+  update_endpoint({"radius_servers", "encrypted_radius_secret"}, [](auto& endpoint) {
+    endpoint.clear_radius_servers();
+    endpoint.clear_encrypted_radius_secret();
+  });
+
+  EXPECT_EQ(restore(), "0");
+  EXPECT_EQ(restore(all), "1");
+
+  EXPECT_EQ(to_ip_address(get_endpoint().service_address()).to_string(), "10.9.1.0");
+}
+
+TEST_F(RadiusRestoreTest, UserInALaterGroupGainsNoAccess) {
+  create_user("ada", "laptop.example");
+  update_user({"groups"}, [](proto::UserRecord& user) { user.add_groups("external"); });
+  take_backup();
+  update_endpoint({"group_routes"}, [](auto& endpoint) {
+    endpoint.mutable_group_routes(0)->set_group("contractors");
+  });
+  update_user({"groups"}, [](proto::UserRecord& user) { user.set_groups(0, "contractors"); });
+
+  EXPECT_EQ(restore(), "0");
+  EXPECT_EQ(list_user_routes(get_endpoint(), find_user()->groups()).size(), 1);
+
+  proto::AdminRequest request;
+  request.mutable_delete_endpoint()->set_tenant("acme");
+  request.mutable_delete_endpoint()->set_name("prod");
+  apply_request(request);
+  EXPECT_EQ(restore(tunnels), "2");
+  EXPECT_FALSE(find_user()->has_certificate_id());
 }
 
 TEST_F(LiveRestoreTest, RefusesIdentityOrKeyOfAnotherTenant) {
@@ -490,10 +725,10 @@ TEST_F(LiveRestoreTest, ReplacesTheAuthorityOnlyIfItIsDamagedOrWithReviveAll) {
 TEST_F(LiveRestoreTest, StoreContinuesOnlyABackupWhoseLastChangeItHas) {
   create_tenant("shop", 1, 10);
   take_backup();
-  const OpenedBackup earlier = open_saved_backup();
+  const LoadedBackup earlier = open_saved_backup();
   create_tunnel({0}, "key 0");
   take_backup();
-  const OpenedBackup later = open_saved_backup();
+  const LoadedBackup later = open_saved_backup();
   const std::uint32_t last_key = state.audit_log.get_entries().rbegin()->first;
   proto::AuditRecord other_record;
   other_record.add_entries()->set_operation("another history");

@@ -82,7 +82,7 @@ Expected<proto::RequestBatchRecord> run_request_batch(StoreClient& client, const
 }
 
 Expected<void> restore_authority(StoreClient& client, const Endpoint& endpoint,
-                                 const OpenedBackup& backup, const ClusterState& stored,
+                                 const LoadedBackup& backup, const ClusterState& stored,
                                  RevivedCredentials revived) {
   const proto::GatewayAuthorityRecord* authority = find_restored_authority(backup, stored, revived);
   if (authority == nullptr) return {};
@@ -96,7 +96,7 @@ Expected<void> restore_authority(StoreClient& client, const Endpoint& endpoint,
 
 Expected<RestoreResult> restore_live_store(StoreClient& client, const Endpoint& endpoint,
                                            std::unique_ptr<StoreSnapshot> stored,
-                                           const OpenedBackup& backup,
+                                           const LoadedBackup& backup,
                                            const RestoreOptions& options) {
   const Revision cluster_revision = stored->cluster_revision;
   bool is_snapshot_used = false;
@@ -109,7 +109,8 @@ Expected<RestoreResult> restore_live_store(StoreClient& client, const Endpoint& 
   };
   AsioEventLoop loop;
   const LiveStoreAccess access{read_state,
-                               std::bind_front(run_request_batch, std::ref(client), endpoint)};
+                               std::bind_front(run_request_batch, std::ref(client), endpoint),
+                               [](Duration duration) { std::this_thread::sleep_for(duration); }};
   ASSIGN_OR_RETURN(const std::size_t change_count,
                    apply_backup_configuration(loop, access, backup, options));
   RETURN_IF_ERROR(restore_authority(client, endpoint, backup, stored->state, options.revived));
@@ -119,7 +120,7 @@ Expected<RestoreResult> restore_live_store(StoreClient& client, const Endpoint& 
 // No controller starts while that record is damaged, so none could apply a change.
 Expected<RestoreResult> restore_cluster_record(StoreClient& client, const Endpoint& endpoint,
                                                const StoreSnapshot& stored,
-                                               const OpenedBackup& backup,
+                                               const LoadedBackup& backup,
                                                RevivedCredentials revived) {
   RETURN_IF_ERROR(replace_cluster_record(client, endpoint, stored, backup.keys));
   const auto requests = plan_restore_requests(backup, stored.state, revived);
@@ -135,43 +136,41 @@ Expected<RestoreResult> restore_cluster_record(StoreClient& client, const Endpoi
                              : requests.error().message);
 }
 
-bool has_tenant_or_token(const ClusterState& state) {
-  return !state.tenants.get_entries().empty() || !state.tokens.get_entries().empty();
-}
-
 Expected<RestoreResult> restore_empty_store(StoreClient& client, const Endpoint& endpoint,
                                             const StoreSnapshot& stored, const OpenedBackup& backup,
-                                            RevivedCredentials revived) {
-  if (revived != RevivedCredentials::all && has_tenant_or_token(*backup.state)) {
+                                            const RestoreOptions& options) {
+  if (options.revived != RevivedCredentials::all && backup.has_tenant_or_token) {
     return make_error(ErrorCode::failed_precondition,
                       "the store has no record of revocations, so pass `--revive all`, and then "
                       "repeat every revocation since the backup");
   }
-  RETURN_IF_ERROR(replace_store(
-      client, endpoint, stored, backup,
-      make_restore_audit_entry(backup.backup, revived, std::chrono::system_clock::now())));
+  RETURN_IF_ERROR(
+      replace_store(client, endpoint, stored, backup,
+                    make_restore_audit_entry(backup.stream.header.revision(), options.revived,
+                                             std::chrono::system_clock::now()),
+                    options.store_generation));
   return RestoreResult{.has_discarded_sas = true};
 }
 
 Expected<RestoreResult> attempt_restore(StoreClient& client, const Endpoint& endpoint,
-                                        const proto::Backup& backup,
-                                        const RestoreOptions& options) {
+                                        const BackupStream& backup, const RestoreOptions& options) {
   ASSIGN_OR_RETURN(auto stored, read_snapshot(client, endpoint));
   const ClusterState& state = stored->state;
   ASSIGN_OR_RETURN(const OpenedBackup opened, open_backup(backup, state, options.key_versions));
   const proto::ClusterRecord* cluster = state.cluster.find_record("");
-  const bool is_successor = is_continuation(*opened.state, state);
+  const bool is_successor = is_continuation(*opened.audit_tail, state);
   if ((cluster != nullptr && cluster->is_restoring()) ||
       (!is_successor && !has_tenant_or_token(state))) {
-    return restore_empty_store(client, endpoint, *stored, opened, options.revived);
+    return restore_empty_store(client, endpoint, *stored, opened, options);
   }
+  ASSIGN_OR_RETURN(const LoadedBackup loaded, load_backup(opened));
   if (options.replaces_store) {
     // Fails if the backup has a VNI or an identity of another tenant.
-    RETURN_IF_ERROR(plan_restore_requests(opened, state, RevivedCredentials::all));
-    return restore_empty_store(client, endpoint, *stored, opened, options.revived);
+    RETURN_IF_ERROR(plan_restore_requests(loaded, state, RevivedCredentials::all));
+    return restore_empty_store(client, endpoint, *stored, opened, options);
   }
   if (stored->is_cluster_record_damaged) {
-    return restore_cluster_record(client, endpoint, *stored, opened, options.revived);
+    return restore_cluster_record(client, endpoint, *stored, loaded, options.revived);
   }
   if (!is_successor) {
     return make_error(ErrorCode::failed_precondition,
@@ -179,13 +178,13 @@ Expected<RestoreResult> attempt_restore(StoreClient& client, const Endpoint& end
                       "restore does not merge two histories; to discard the store's configuration, "
                       "audit log, usage and SAs, back it up and pass `--replace --revive all`");
   }
-  return restore_live_store(client, endpoint, std::move(stored), opened, options);
+  return restore_live_store(client, endpoint, std::move(stored), loaded, options);
 }
 
 }  // namespace
 
 Expected<RestoreResult> restore_backup(StoreClient& client, const Endpoint& endpoint,
-                                       const proto::Backup& backup, const RestoreOptions& options) {
+                                       const BackupStream& backup, const RestoreOptions& options) {
   // A controller may initialize an empty store during the first attempt.
   Expected<RestoreResult> result = attempt_restore(client, endpoint, backup, options);
   if (result || result.error().code != ErrorCode::aborted) return result;

@@ -3,8 +3,7 @@
 #pragma once
 
 #include "control_plane/restore/restore_options.h"
-#include "control_plane/store_admin/store_client.h"
-#include "proto/store_admin.pb.h"
+#include "control_plane/store_admin/backup.h"
 
 namespace ipsecgw {
 
@@ -15,7 +14,7 @@ struct RestoreResult {
 
 // endpoint is that of a member with a quorum.
 [[nodiscard]] Expected<RestoreResult> restore_backup(StoreClient& client, const Endpoint& endpoint,
-                                                     const proto::Backup& backup,
+                                                     const BackupStream& backup,
                                                      const RestoreOptions& options);
 
 }  // namespace ipsecgw

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <google/protobuf/util/message_differencer.h>
 
+#include <deque>
+
 #include "control_plane/catalog/field_update.h"
 #include "control_plane/catalog/remote_access_catalog.h"
 #include "control_plane/restore/tenant_matching.h"
@@ -28,8 +30,7 @@ using FieldNames = std::initializer_list<std::string_view>;
 // No update names these. They identify a record, or the scheduler maintains them.
 constexpr auto unrestored_field_names = std::to_array<std::string_view>(
     {"uid", "index", "vni", "has_shared_psk", "former_reauth_lifetime_seconds",
-     "reauth_lifetime_change_count", "is_suspended", "service_address", "service_peers",
-     "reset_count"});
+     "reauth_lifetime_change_count", "is_suspended", "service_peers", "reset_count"});
 
 RecordPaths list_changed_fields(const google::protobuf::Message& record,
                                 const google::protobuf::Message& current) {
@@ -118,7 +119,7 @@ struct RecordPair {
 
 class RequestPlanner {
  public:
-  RequestPlanner(const OpenedBackup& backup, const ClusterState& stored, RevivedCredentials revived)
+  RequestPlanner(const LoadedBackup& backup, const ClusterState& stored, RevivedCredentials revived)
       : backup_(*backup.state),
         stored_(stored),
         master_key_(backup.keys.master_key),
@@ -132,7 +133,9 @@ class RequestPlanner {
       if (network.saved == nullptr) deleted_vnis_.insert(network.stored->vni());
     }
     const auto endpoints = pair_records(&ClusterState::endpoints);
-    const auto users = pair_records(&ClusterState::users);
+    for (const auto& endpoint : endpoints) record_endpoint(endpoint);
+    auto users = pair_records(&ClusterState::users);
+    keep_radius_revocations(users);
     const auto tunnels = pair_records(&ClusterState::tunnels);
     const auto tokens = pair_records(&ClusterState::tokens);
     for (const auto& user : users) {
@@ -213,6 +216,43 @@ class RequestPlanner {
       return pair.saved == nullptr ? 0 : pair.saved->create_revision;
     });
     return pairs;
+  }
+
+  void record_endpoint(const RecordPair<proto::RemoteEndpointRecord>& pair) {
+    if (pair.saved == nullptr) return;
+    // Its RADIUS servers and groups stay, as in select_credentials().
+    const auto& endpoint = pair.stored != nullptr ? *pair.stored : pair.saved->record;
+    if (pair.stored == nullptr) revived_endpoints_.insert(get_name(endpoint));
+    if (!endpoint.radius_servers().empty()) radius_networks_[endpoint.tenant()] = endpoint.name();
+  }
+
+  // A revoked user also blocks the RADIUS server's user of that name, so its deletion would undo a
+  // revocation. It gets a saved record, without the networks that the restore deletes.
+  void keep_radius_revocations(RecordPairs<proto::UserRecord>& users) {
+    if (revives_all()) return;
+    std::set<QualifiedName> kept_names;
+    for (RecordPair<proto::UserRecord>& pair : users) {
+      if (pair.saved != nullptr || !pair.stored->is_revoked() ||
+          !tenants_.is_same(pair.stored->tenant()) ||
+          !radius_networks_.contains(pair.stored->tenant())) {
+        continue;
+      }
+      proto::UserRecord& user = kept_users_.emplace_back().record = *pair.stored;
+      user.clear_networks();
+      for (const std::string& network : pair.stored->networks()) {
+        const auto vni = stored_.get_networks_by_name().find({user.tenant(), network});
+        if (vni != stored_.get_networks_by_name().end() && !deleted_vnis_.contains(vni->second)) {
+          user.add_networks(network);
+        }
+      }
+      if (user.networks().empty()) user.add_networks(radius_networks_.at(user.tenant()));
+      pair.saved = &kept_users_.back();
+      kept_names.insert(get_name(user));
+    }
+    // The backup may have an earlier user of that name.
+    std::erase_if(users, [&](const RecordPair<proto::UserRecord>& pair) {
+      return pair.stored == nullptr && kept_names.contains(get_name(pair.saved->record));
+    });
   }
 
   // Returns the request's change.
@@ -335,8 +375,10 @@ class RequestPlanner {
     return true;
   }
 
-  static bool select_credentials(proto::NetworkRecord& /*network*/,
-                                 const proto::NetworkRecord* /*stored*/) {
+  static bool select_credentials(proto::NetworkRecord& network,
+                                 const proto::NetworkRecord* stored) {
+    // The scheduler derives it from the endpoint.
+    if (stored != nullptr) network.set_service_address(stored->service_address());
     return true;
   }
 
@@ -345,7 +387,10 @@ class RequestPlanner {
     if (stored == nullptr) {
       revived_names_.push_back(fmt::format("endpoint '{}'", format_key(get_name(endpoint))));
     } else if (!revives_all()) {
-      copy_fields(*stored, {"radius_servers", "encrypted_radius_secret"}, endpoint);
+      copy_fields(*stored,
+                  {"radius_servers", "encrypted_radius_secret", "service_address", "group_routes",
+                   "requires_group"},
+                  endpoint);
     } else if (is_same_secret(decrypt_radius_secret(master_key_, endpoint),
                               decrypt_radius_secret(master_key_, *stored))) {
       endpoint.set_encrypted_radius_secret(stored->encrypted_radius_secret());
@@ -393,20 +438,31 @@ class RequestPlanner {
         user.set_encrypted_password_hash(stored->encrypted_password_hash());
       }
     } else if (stored == nullptr) {
-      user.set_is_revoked(true);
+      disable_user(user);
       if (kept_certificate_keys_.contains({user.tenant(), get_certificate_key(user)})) {
         user.clear_certificate_id();
       }
     } else {
       std::vector<std::string> networks;
       absl::c_copy_if(user.networks(), std::back_inserter(networks), [&](const std::string& name) {
-        return absl::c_linear_search(stored->networks(), name);
+        // A revived endpoint has the backup's group_routes, which may not restrict a later group.
+        return absl::c_linear_search(stored->networks(), name) &&
+               (!revived_endpoints_.contains({user.tenant(), name}) ||
+                absl::c_equal(user.groups(), stored->groups()));
       });
       if (!networks.empty()) user.mutable_networks()->Assign(networks.begin(), networks.end());
-      user.set_is_revoked(user.is_revoked() || stored->is_revoked() || networks.empty());
+      user.set_is_revoked(user.is_revoked() || stored->is_revoked());
       copy_fields(*stored, {"certificate_id", "encrypted_password_hash", "groups"}, user);
+      if (networks.empty()) disable_user(user);
     }
     return true;
+  }
+
+  // With RADIUS, a revocation would also lock out the server's user of that name.
+  void disable_user(proto::UserRecord& user) const {
+    if (!radius_networks_.contains(user.tenant())) return user.set_is_revoked(true);
+    user.clear_encrypted_password_hash();
+    user.clear_certificate_id();
   }
 
   bool select_credentials(proto::TokenRecord& token, const proto::TokenRecord* stored) const {
@@ -422,6 +478,9 @@ class RequestPlanner {
   TenantMatching tenants_;
   SecureRandom random_;
   std::set<Vni> deleted_vnis_;
+  std::set<QualifiedName> revived_endpoints_;
+  std::map<std::string, std::string> radius_networks_;  // One of each tenant that uses RADIUS.
+  std::deque<Stored<proto::UserRecord>> kept_users_;
   std::set<std::pair<std::string, std::string>> kept_certificate_keys_;  // With their tenants.
   std::vector<std::string> revived_names_;  // Of the tenants, tunnels and endpoints.
   std::vector<proto::AdminRequest> requests_;
@@ -429,13 +488,13 @@ class RequestPlanner {
 
 }  // namespace
 
-Expected<std::vector<proto::AdminRequest>> plan_restore_requests(const OpenedBackup& backup,
+Expected<std::vector<proto::AdminRequest>> plan_restore_requests(const LoadedBackup& backup,
                                                                  const ClusterState& stored,
                                                                  RevivedCredentials revived) {
   return RequestPlanner(backup, stored, revived).plan_requests();
 }
 
-const proto::GatewayAuthorityRecord* find_restored_authority(const OpenedBackup& backup,
+const proto::GatewayAuthorityRecord* find_restored_authority(const LoadedBackup& backup,
                                                              const ClusterState& stored,
                                                              RevivedCredentials revived) {
   const auto* saved = backup.state->gateway_authority.find_record("");

@@ -13,10 +13,10 @@ namespace ipsecgw {
 // Each request is conditional on the record that it depends on. So those that follow a change of a
 // tenant must be planned again once that is stored.
 [[nodiscard]] Expected<std::vector<proto::AdminRequest>> plan_restore_requests(
-    const OpenedBackup& backup, const ClusterState& stored, RevivedCredentials revived);
+    const LoadedBackup& backup, const ClusterState& stored, RevivedCredentials revived);
 
 // Returns the backup's gateway authority if the store is to get it, and otherwise null.
 [[nodiscard]] const proto::GatewayAuthorityRecord* find_restored_authority(
-    const OpenedBackup& backup, const ClusterState& stored, RevivedCredentials revived);
+    const LoadedBackup& backup, const ClusterState& stored, RevivedCredentials revived);
 
 }  // namespace ipsecgw

@@ -67,16 +67,14 @@ void add_entry(std::vector<etcd::KeyValue>& entries, const std::string& key,
   entries.back().set_value(value);
 }
 
-std::vector<etcd::KeyValue> list_restored_entries(const OpenedBackup& backup,
-                                                  const proto::AuditEntry& audit_entry) {
+// Returns the records that a restore adds to those of backup.
+std::vector<etcd::KeyValue> list_added_entries(const OpenedBackup& backup,
+                                               const proto::AuditEntry& audit_entry) {
   std::vector<etcd::KeyValue> entries;
   // A member that is cut off may forward a network that was created after the backup.
   const auto [reservation_key, reservation] = encode_unknown_vnis_record();
   add_entry(entries, reservation_key, reservation);
-  for (const proto::Backup::Record& record : backup.backup.records()) {
-    if (record.key() != reservation_key) add_entry(entries, record.key(), record.value());
-  }
-  const auto& audit_log = backup.state->audit_log;
+  const auto& audit_log = backup.audit_tail->audit_log;
   const auto get_last_key = [](const auto& map) { return map.empty() ? 0 : map.rbegin()->first; };
   const std::uint32_t last_key =
       std::max(get_last_key(audit_log.get_entries()), get_last_key(audit_log.get_damaged_keys()));
@@ -91,7 +89,8 @@ std::vector<etcd::KeyValue> list_restored_entries(const OpenedBackup& backup,
 
 Expected<void> replace_store(StoreClient& client, const Endpoint& endpoint,
                              const StoreSnapshot& stored, const OpenedBackup& backup,
-                             const proto::AuditEntry& audit_entry) {
+                             const proto::AuditEntry& audit_entry,
+                             const std::optional<proto::StoreGeneration>& store_generation) {
   etcd::TxnRequest deletion;
   for (const KeyRange& range : list_ranges_except(kept_table_names)) {
     add_range_deletion(deletion, range);
@@ -101,11 +100,26 @@ Expected<void> replace_store(StoreClient& client, const Endpoint& endpoint,
   deletion.mutable_compare(0)->set_result(etcd::Compare::LESS);
   deletion.mutable_compare(0)->set_range_end(tenants.end_key);
 
+  if (store_generation) {
+    add_put_operation(deletion, store_generation_key, encode_store_generation(*store_generation));
+  }
+
   GenerationWriter writer(client, endpoint, stored, backup.keys.cluster);
   RETURN_IF_ERROR(writer.commit_request(std::move(deletion), /*is_last=*/false));
-  for (etcd::TxnRequest& request : plan_puts_by_age(list_restored_entries(backup, audit_entry))) {
-    RETURN_IF_ERROR(writer.commit_request(std::move(request), /*is_last=*/false));
-  }
+  const auto write_entries = [&](const std::vector<etcd::KeyValue>& entries) -> Expected<void> {
+    for (etcd::TxnRequest& request : plan_puts_by_age(entries)) {
+      RETURN_IF_ERROR(writer.commit_request(std::move(request), /*is_last=*/false));
+    }
+    return {};
+  };
+  RETURN_IF_ERROR(backup.stream.visit_chunks([&](const proto::Backup& chunk) {
+    std::vector<etcd::KeyValue> entries;
+    for (const proto::Backup::Record& record : chunk.records()) {
+      add_entry(entries, record.key(), record.value());
+    }
+    return write_entries(entries);
+  }));
+  RETURN_IF_ERROR(write_entries(list_added_entries(backup, audit_entry)));
   return writer.commit_request({}, /*is_last=*/true);
 }
 

@@ -15,10 +15,12 @@ struct StoreSnapshot {
 
 // Deletes every record except the lists of members and retired VNIs, because a member that is cut
 // off keeps forwarding. Fails with aborted if a tenant or the cluster record has changed since
-// stored. If it is interrupted, controllers wait until it is run again.
-[[nodiscard]] Expected<void> replace_store(StoreClient& client, const Endpoint& endpoint,
-                                           const StoreSnapshot& stored, const OpenedBackup& backup,
-                                           const proto::AuditEntry& audit_entry);
+// stored. If it is interrupted, controllers wait until it is run again. The first write also stores
+// store_generation, so controllers that require it never use the store without the backup.
+[[nodiscard]] Expected<void> replace_store(
+    StoreClient& client, const Endpoint& endpoint, const StoreSnapshot& stored,
+    const OpenedBackup& backup, const proto::AuditEntry& audit_entry,
+    const std::optional<proto::StoreGeneration>& store_generation);
 
 // Keeps the store's configuration and history, and replaces only its cluster record.
 [[nodiscard]] Expected<void> replace_cluster_record(StoreClient& client, const Endpoint& endpoint,

@@ -203,6 +203,12 @@ Expected<Change> AdminService::execute_request(const proto::AdminRequest& reques
   if (request.has_move_tunnel()) return move_tunnel(request.move_tunnel());
   if (request.has_set_draining())
     return pool_manager_.get_drains().undrain_nodes(request.set_draining());
+  if (request.has_grow_pool()) {
+    const proto::PoolGrowthRequest& growth = request.grow_pool();
+    if (pool_manager_.request_growth({growth.node_count(), growth.needs_frontend()}))
+      return Change();
+    return make_error(ErrorCode::resource_exhausted, "the autoscaler can start no further machine");
+  }
   if (request.has_create_network()) return create_network(request);
   if (request.has_delete_network()) return delete_network(request);
   if (request.has_change_routes()) return route_edit_merger_.change_routes(request.change_routes());

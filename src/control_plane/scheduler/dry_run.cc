@@ -39,9 +39,11 @@ void DryRun::exclude_withdrawn_frontends(const FrontendUsageTracker& frontends) 
   }
 }
 
-void DryRun::ignore_capacity() {
-  planner_.reset();
-  reservations_.reset();
+void DryRun::set_withdrawn_frontends(const std::set<IncarnationId>& incarnations) {
+  if (!reservations_) return;
+  for (const auto& [incarnation, entry] : state_.frontends.get_entries()) {
+    reservations_->set_frontend_withdrawn(entry.record, incarnations.contains(incarnation));
+  }
 }
 
 bool DryRun::load_next_record() {
@@ -51,6 +53,7 @@ bool DryRun::load_next_record() {
 }
 
 Expected<void> DryRun::check_request(const proto::AdminRequest& request) {
+  shortage_.reset();
   if (request.has_create_network()) {
     RETURN_IF_ERROR(check_vni_releasable(state_, request.create_network()));
   }
@@ -89,7 +92,8 @@ Expected<void> DryRun::reserve_shared_capacity(const std::string& tenant,
                                  std::bind_front(&DryRun::explain_refusal, this));
 }
 
-Error DryRun::explain_refusal(Error refusal, const Shortage& /*shortage*/) const {
+Error DryRun::explain_refusal(Error refusal, const Shortage& shortage) {
+  shortage_ = shortage;
   const NodePool& pool = reservations_->get_pool();
   if (pool.get_nodes().size() < pool.get_options().max_node_count) {
     refusal.message += "; a dry run does not count the nodes that the autoscaler could start";

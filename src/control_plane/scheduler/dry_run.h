@@ -16,13 +16,14 @@ class DryRun {
   DryRun(const ModelContext& context, const PoolOptions& options, const std::string& tenant);
 
   void exclude_withdrawn_frontends(const FrontendUsageTracker& frontends);
-  // Call it before load_next_record().
-  void ignore_capacity();
+  void set_withdrawn_frontends(const std::set<IncarnationId>& incarnations);
 
   // Loads one record of the mirror. Call it until it returns false.
   [[nodiscard]] bool load_next_record();
   // A request that succeeds takes effect for the later ones.
   [[nodiscard]] Expected<void> check_request(const proto::AdminRequest& request);
+  // Returns the machines that could lift the refusal of the latest request, if any.
+  [[nodiscard]] const std::optional<Shortage>& get_shortage() const { return shortage_; }
 
  private:
   [[nodiscard]] Expected<proto::AssignmentRecord> reserve_capacity(
@@ -32,7 +33,7 @@ class DryRun {
   void load_tunnel(const proto::TunnelRecord& tunnel);
   [[nodiscard]] Expected<void> reserve_shared_capacity(const std::string& tenant,
                                                        const SharedCommitment& commitment);
-  [[nodiscard]] Error explain_refusal(Error refusal, const Shortage& shortage) const;
+  [[nodiscard]] Error explain_refusal(Error refusal, const Shortage& shortage);
   void release_capacity(TunnelIndex index);
 
   const ClusterState& state_;
@@ -43,6 +44,7 @@ class DryRun {
   Rate stored_tenant_total_;
   std::optional<ReservationTable> reservations_;
   std::optional<AssignmentPlanner> planner_;
+  std::optional<Shortage> shortage_;
   ResourceModel model_;
   std::vector<IncrementalJob::Phase> load_phases_;
 };

@@ -38,6 +38,10 @@ void RequestBatchRunner::start_batch() {
 }
 
 void RequestBatchRunner::store_responses(const StoreCondition& condition) {
+  for (const auto& [incarnation, entry] : context_.state.frontends.get_entries()) {
+    if (admin_client_.get_frontend_usage().is_ready(incarnation)) continue;
+    *result_.add_withdrawn_frontends() = to_proto(incarnation);
+  }
   context_.store.commit_transaction(
       {.conditions = {condition},
        .writes = {{condition.key, encode_record(condition.key, result_)}}},

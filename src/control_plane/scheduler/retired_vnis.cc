@@ -105,6 +105,23 @@ Expected<void> check_vni_releasable(const ClusterState& state,
   return make_reserved_error(state, *key, members);
 }
 
+Expected<void> check_vni_released(const ClusterState& state, const proto::NetworkRecord& network,
+                                  bool is_tenant_new) {
+  const auto has_reservation = [&](Vni key) {
+    return state.retired_vnis.get_condition(key).mod_revision != 0;
+  };
+  // Only the creation retires a damaged network.
+  if (state.networks.get_damaged_keys().contains(network.vni())) return {};
+  if (has_reservation(unknown_vnis_key)) {
+    return make_reserved_error(state, unknown_vnis_key, list_absent_members(state));
+  }
+  if (is_tenant_new ? !has_reservation(network.vni())
+                    : !is_reserved_for_other_tenant(state, network)) {
+    return {};
+  }
+  return make_reserved_error(state, network.vni(), list_absent_members(state));
+}
+
 RetiredVnis::RetiredVnis(EventLoop& loop, const ClusterState& state, CommitQueue& commits)
     : state_(state), commits_(commits), release_timer_(loop) {
   vni_subscription_ = state.retired_vnis.add_listener(

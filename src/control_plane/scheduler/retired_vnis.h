@@ -13,6 +13,13 @@ namespace ipsecgw {
 [[nodiscard]] Expected<void> check_vni_releasable(const ClusterState& state,
                                                   const proto::NetworkRecord& network);
 
+// Fails while a reservation would refuse network, even if the members are about to confirm. It
+// assumes that an intact network with its VNI is deleted first. With is_tenant_new, so is any
+// tenant that has the name of its tenant.
+[[nodiscard]] Expected<void> check_vni_released(const ClusterState& state,
+                                                const proto::NetworkRecord& network,
+                                                bool is_tenant_new);
+
 // Writes and deletes the RetiredVniRecords.
 class RetiredVnis {
  public:

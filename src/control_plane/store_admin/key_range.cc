@@ -10,6 +10,33 @@ namespace ipsecgw {
 
 namespace etcd = proto::etcd;
 
+namespace {
+
+Expected<void> visit_pages(const PageReader& read_page, const KeyRange& range, Revision revision,
+                           const PageVisitor& visit_page) {
+  RangePageSize page_size;
+  etcd::RangeRequest request;
+  request.set_revision(revision);
+  for (std::vector<KeyRange> stack{range}; !stack.empty();) {
+    request.set_key(stack.back().first_key);
+    request.set_range_end(stack.back().end_key);
+    request.set_limit(page_size.get_key_count());
+    Expected<etcd::RangeResponse> page = read_page(request);
+    if (!page && page_size.record_failure()) continue;
+    if (!page) return make_unexpected(page.error());
+    page_size.record_success();
+    const std::vector<KeyRange> remaining_ranges = split_remaining_range(stack.back(), *page);
+    stack.pop_back();
+    stack.insert(stack.end(), remaining_ranges.rbegin(), remaining_ranges.rend());
+    RETURN_IF_ERROR(visit_page({std::make_move_iterator(page->mutable_kvs()->begin()),
+                                std::make_move_iterator(page->mutable_kvs()->end())}));
+    if (request.revision() == 0) request.set_revision(page->header().revision());
+  }
+  return {};
+}
+
+}  // namespace
+
 KeyRange get_prefix_range(std::string_view prefix) {
   KeyRange range{std::string(prefix), std::string(prefix)};
   ++range.end_key.back();
@@ -38,25 +65,22 @@ Expected<std::vector<etcd::KeyValue>> read_key_range(StoreClient& client, const 
 
 Expected<std::vector<etcd::KeyValue>> read_key_pages(const PageReader& read_page,
                                                      const KeyRange& range, Revision revision) {
-  RangePageSize page_size;
-  etcd::RangeRequest request;
-  request.set_revision(revision);
   std::vector<etcd::KeyValue> entries;
-  for (std::vector<KeyRange> stack{range}; !stack.empty();) {
-    request.set_key(stack.back().first_key);
-    request.set_range_end(stack.back().end_key);
-    request.set_limit(page_size.get_key_count());
-    Expected<etcd::RangeResponse> page = read_page(request);
-    if (!page && page_size.record_failure()) continue;
-    if (!page) return make_unexpected(page.error());
-    page_size.record_success();
-    const std::vector<KeyRange> remaining_ranges = split_remaining_range(stack.back(), *page);
-    stack.pop_back();
-    stack.insert(stack.end(), remaining_ranges.rbegin(), remaining_ranges.rend());
-    std::ranges::move(*page->mutable_kvs(), std::back_inserter(entries));
-    if (request.revision() == 0) request.set_revision(page->header().revision());
-  }
+  RETURN_IF_ERROR(visit_pages(read_page, range, revision, [&](std::vector<etcd::KeyValue> page) {
+    std::ranges::move(page, std::back_inserter(entries));
+    return Expected<void>();
+  }));
   return entries;
+}
+
+Expected<void> visit_key_range(StoreClient& client, const Endpoint& endpoint, const KeyRange& range,
+                               Revision revision, const PageVisitor& visit_page) {
+  constexpr std::int64_t max_page_key_count = 256;
+  const auto read_page = [&](etcd::RangeRequest request) {
+    request.set_limit(std::min(request.limit(), max_page_key_count));
+    return client.call_method(endpoint, etcd_methods::range, request);
+  };
+  return visit_pages(read_page, range, revision, visit_page);
 }
 
 void add_put_operation(etcd::TxnRequest& request, std::string_view key, const std::string& value) {

@@ -21,6 +21,13 @@ namespace ipsecgw {
                                                                           const KeyRange& range,
                                                                           Revision revision = 0);
 
+// As read_key_range(), but it holds only one page, whose size is bounded even with large records.
+// An error of visit_page ends the read.
+using PageVisitor = std::function<Expected<void>(std::vector<proto::etcd::KeyValue> entries)>;
+[[nodiscard]] Expected<void> visit_key_range(StoreClient& client, const Endpoint& endpoint,
+                                             const KeyRange& range, Revision revision,
+                                             const PageVisitor& visit_page);
+
 using PageReader =
     std::function<Expected<proto::etcd::RangeResponse>(const proto::etcd::RangeRequest&)>;
 // As read_key_range(). A page that fails is requested again with fewer keys.

@@ -24,16 +24,23 @@ Expected<std::uint32_t> raise_store_generation(StoreClient& client, const Endpoi
   return make_error(ErrorCode::aborted, "another repair has changed the store's generation");
 }
 
-Expected<void> adopt_empty_store(StoreClient& client, const std::vector<Endpoint>& endpoints,
-                                 std::uint32_t min_number) {
-  if (min_number == 0) return {};
+Expected<std::optional<proto::StoreGeneration>> prepare_empty_store(
+    StoreClient& client, const std::vector<Endpoint>& endpoints, std::uint32_t min_number) {
+  if (min_number == 0) return std::nullopt;
   client.exclude_obsolete_generations(endpoints);
   ASSIGN_OR_RETURN(const Endpoint member, client.find_quorum_member(endpoints));
+  RETURN_IF_ERROR(client.synchronize_member(member));
   ASSIGN_OR_RETURN(const auto entries,
                    read_key_range(client, member, get_prefix_range(cluster_record_key)));
-  if (entries.empty()) RETURN_IF_ERROR(raise_store_generation(client, member, min_number));
-  client.exclude_obsolete_generations(endpoints, min_number);
-  return {};
+  ASSIGN_OR_RETURN(const auto stored,
+                   client.call_method(member, etcd_methods::range, make_generation_request()));
+  proto::StoreGeneration generation = read_store_generation(stored);
+  if (!entries.empty() || generation.number() >= min_number) {
+    client.exclude_obsolete_generations(endpoints, min_number);
+    return std::nullopt;
+  }
+  generation.set_number(min_number);
+  return generation;
 }
 
 }  // namespace ipsecgw

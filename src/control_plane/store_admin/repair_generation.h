@@ -11,9 +11,9 @@ namespace ipsecgw {
                                                              std::uint32_t min_number);
 
 // A store whose disks were all emptied starts with generation 0, so no controller initializes it if
-// min_number is higher. This gives such a store that generation, and then makes client require it.
-[[nodiscard]] Expected<void> adopt_empty_store(StoreClient& client,
-                                               const std::vector<Endpoint>& endpoints,
-                                               std::uint32_t min_number);
+// min_number is higher. For such a store, this returns the generation that a restore must write,
+// and lets client use it. Otherwise client requires min_number. It writes nothing.
+[[nodiscard]] Expected<std::optional<proto::StoreGeneration>> prepare_empty_store(
+    StoreClient& client, const std::vector<Endpoint>& endpoints, std::uint32_t min_number);
 
 }  // namespace ipsecgw

@@ -68,12 +68,12 @@ Expected<Output> show_store(StoreAccess& store, FieldReader& /*arguments*/) {
                                        "revision", "size_bytes", "used_bytes", "problem"})};
 }
 
-Output describe_backup(const std::string& path, const proto::Backup& backup) {
+Output describe_backup(const std::string& path, const BackupSummary& backup) {
   const Json summary{{"file", path},
-                     {"revision", backup.revision()},
-                     {"tenant_count", count_records(backup, "tenants")},
-                     {"network_count", count_records(backup, "networks")},
-                     {"tunnel_count", count_records(backup, "tunnels")}};
+                     {"revision", backup.revision},
+                     {"tenant_count", backup.tenant_count},
+                     {"network_count", backup.network_count},
+                     {"tunnel_count", backup.tunnel_count}};
   return {summary, format_fields(summary, {"file", "revision", "tenant_count"})};
 }
 
@@ -81,9 +81,9 @@ Expected<Output> back_up_store(StoreAccess& store, FieldReader& arguments) {
   const std::string path = arguments.read_required("file", parse_string);
   ASSIGN_OR_RETURN(const auto member,
                    find_intact_member(store.client, store.config.store_endpoints));
-  ASSIGN_OR_RETURN(const proto::Backup backup, create_backup(store.client, member));
-  RETURN_IF_ERROR(write_backup_file(path, backup));
-  return describe_backup(path, backup);
+  ASSIGN_OR_RETURN(const BackupStream backup, create_backup(store.client, member));
+  ASSIGN_OR_RETURN(const BackupSummary summary, write_backup_file(path, backup));
+  return describe_backup(path, summary);
 }
 
 Expected<Output> restore_store(StoreAccess& store, FieldReader& arguments) {
@@ -92,26 +92,29 @@ Expected<Output> restore_store(StoreAccess& store, FieldReader& arguments) {
       "revive", EnumParser<RevivedCredentials>{
                     {revived_credential_names.begin(), revived_credential_names.end()}});
   RETURN_IF_ERROR(arguments.get_status());
-  ASSIGN_OR_RETURN(const proto::Backup backup, read_backup_file(path));
-  RETURN_IF_ERROR(find_key_version(backup.cluster(), MasterKey(store.config.master_key)));
+  ASSIGN_OR_RETURN(const BackupFile backup, open_backup_file(path));
   RETURN_IF_ERROR(
-      adopt_empty_store(store.client, store.config.store_endpoints, store.config.store_generation));
+      find_key_version(backup.stream.header.cluster(), MasterKey(store.config.master_key)));
+  ASSIGN_OR_RETURN(const auto store_generation,
+                   prepare_empty_store(store.client, store.config.store_endpoints,
+                                       store.config.store_generation));
   ASSIGN_OR_RETURN(const auto member,
                    find_intact_member(store.client, store.config.store_endpoints));
   const RestoreOptions options{.revived = revived.value_or(RevivedCredentials::none),
                                .replaces_store = arguments.has_field("replace"),
+                               .store_generation = store_generation,
                                .key_versions = store.config.master_key,
                                .pool = store.config.pool,
                                .peer_address_rules = store.config.peer_address_rules};
   ASSIGN_OR_RETURN(const RestoreResult result,
-                   restore_backup(store.client, member, backup, options));
+                   restore_backup(store.client, member, backup.stream, options));
   if (result.has_discarded_sas) {
     fmt::print(stderr, "Restored. Every SA is discarded, so the devices must connect again.\n");
   } else {
     fmt::print(stderr, "Restored with {} changes, which `audit list` shows.\n",
                result.change_count);
   }
-  return describe_backup(path, backup);
+  return describe_backup(path, backup.summary);
 }
 
 // Only a member in standby can give up the others, so the local ones restart first.
