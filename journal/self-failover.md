@@ -78,6 +78,5 @@ A lost ledger used to imply a lost lineage. That no longer holds, because a stan
 ## Limits
 
 - Only controllers hand out keys. Without any, a tunnel survives the loss of its owner or of its standby, but not of both.
-- Without the store, nothing fails over once half of the remaining nodes are lost at one stroke, as is one of the last two. The survivors cannot tell that from a partition. Counting controllers in the majority would settle the tie.
-- A tie-breaker gives no vote, and neither does a node that waits to rejoin.
+- Without the store, nothing fails over once half of the remaining nodes are lost at one stroke, unless the owners have tie-breakers, which [now vote](reaching-a-seal-quorum.md). The survivors cannot tell that from a partition.
 - Without a scheduler, nobody declares an owner failed whose seal quorum is dead too.

@@ -20,8 +20,10 @@ ControllerProgram::ControllerProgram(Process& process, Network& network, Simulat
                    const Endpoint endpoint{process.get_address(), MemoryNode::witness_port};
                    witness_socket_ = network.get_datagram_network().open_socket(
                        process, endpoint,
-                       [this](auto datagrams) { tie_breaker_->handle_datagrams(datagrams); });
-                   tie_breaker_.emplace(context_, endpoint, *witness_socket_,
+                       [this](auto datagrams) { tie_breaker_host_->handle_datagrams(datagrams); });
+                   tie_breaker_host_.emplace(process, get_incarnation(), *witness_socket_,
+                                             context_.random, options.failure_timeout);
+                   tie_breaker_.emplace(context_, endpoint, *tie_breaker_host_,
                                         options.failure_timeout);
                  }) {}
 

@@ -29,6 +29,7 @@ class ControllerProgram {
   ClusterBootstrap bootstrap_;
   std::optional<Controller> controller_;
   std::unique_ptr<DatagramOutput> witness_socket_;
+  std::optional<TieBreakerHost> tie_breaker_host_;
   std::optional<TieBreaker> tie_breaker_;
 };
 

@@ -170,8 +170,7 @@ TEST_F(StandbyTest, KnownIssueLossOfHalfTheNodesNeedsAScheduler) {
   GTEST_SKIP() << "expected failure: no front end has declared the owner failed";
 }
 
-// Its witnesses still hear it, and so object to its failure.
-TEST_F(StandbyTest, KnownIssueNodeThatReceivesNothingNeedsAScheduler) {
+TEST_F(StandbyTest, NodeThatReceivesNothingFailsOverWithoutControllers) {
   connect_tunnels(1);
   Process& node = *cluster.find_node(get_placement().worker());
   const LinkFault fault{.sources = collect_other_addresses(cluster, {&node}),
@@ -182,15 +181,8 @@ TEST_F(StandbyTest, KnownIssueNodeThatReceivesNothingNeedsAScheduler) {
   const Task end_fault = cluster.network.add_fault(fault);
   run_for(2s);
 
-  const TimePoint start_time = cluster.loop.get_time();
-  run_for(1s);
-
-  const bool has_resumed = fleet.has_delivered_since(0, start_time);
-  node.crash_process();
-  expect_traffic_within(3s);
+  expect_traffic_within(1s);
   end_fault();
-  ASSERT_FALSE(has_resumed) << "the issue is fixed";
-  GTEST_SKIP() << "expected failure: the tunnel has not failed over";
 }
 
 TEST_F(StandbyTest, DeletedTunnelIsNotActivated) {

@@ -197,7 +197,7 @@ class ControllerProcess {
     for (const Endpoint& endpoint : config_.member.controllers) {
       if (endpoint.port == config_.control_endpoint.port) endpoints.push_back(endpoint);
     }
-    auto result = start_tie_breaker(loop_, *context_, endpoints, config_.member.failure_timeout);
+    auto result = start_tie_breaker(*context_, endpoints, config_.member.failure_timeout);
     if (!result) log_warning("this controller is no witness: {error}", result.error().to_string());
     tie_breaker_ = result.value_or(nullptr);
   }

@@ -4,14 +4,12 @@
 #include <span>
 
 #include "control_plane/store/controller_context.h"
-#include "shared/common/asio_event_loop.h"
 
 namespace ipsecgw {
 
-// Runs a TieBreaker on loop, with a UDP socket on the first of endpoints that is local,
-// until the result is destroyed. loop and context must outlive it.
-[[nodiscard]] Expected<std::shared_ptr<void>> start_tie_breaker(AsioEventLoop& loop,
-                                                                ControllerContext& context,
+// Runs a TieBreaker until the result is destroyed. Its host gets a thread, and a UDP socket on the
+// first of endpoints that is local. context must outlive the result.
+[[nodiscard]] Expected<std::shared_ptr<void>> start_tie_breaker(ControllerContext& context,
                                                                 std::span<const Endpoint> endpoints,
                                                                 Duration failure_timeout);
 

@@ -3,23 +3,13 @@
 #include "control_plane/membership/node_directives.h"
 #include "control_plane/membership/node_records.h"
 #include "shared/common/liveness_timings.h"
+#include "shared/common/loop_binding.h"
 
 namespace ipsecgw {
-namespace {
 
-// The UDP payload that fits the smallest MTU of a node. A controller has no setting for the MTU.
-constexpr std::size_t tie_breaker_datagram_size = 1232;
-
-}  // namespace
-
-TieBreaker::TieBreaker(ControllerContext& context, const Endpoint& endpoint, DatagramOutput& output,
+TieBreaker::TieBreaker(ControllerContext& context, const Endpoint& endpoint, TieBreakerHost& host,
                        Duration failure_timeout)
-    : context_(context),
-      host_({context.transport.get_local_member().incarnation, tie_breaker_datagram_size,
-             failure_timeout},
-            output, context.random, drops_, context.loop.get_time()),
-      iteration_timer_(context.loop),
-      status_timer_(context.loop) {
+    : context_(context), host_(host), status_timer_(context.loop) {
   const Member& member = context.transport.get_local_member();
   status_.mutable_candidate()->set_failure_domain(member.failure_domain);
   proto::Witness& witness = *status_.mutable_candidate()->mutable_witness();
@@ -27,41 +17,29 @@ TieBreaker::TieBreaker(ControllerContext& context, const Endpoint& endpoint, Dat
   *witness.mutable_endpoint() = to_proto(endpoint);
   witness.set_name("controller/" + member.name);  // A node may have the controller's name.
   witness.set_is_tie_breaker(true);
-  host_.set_report_handler([this](WitnessReport report) {
-    const bool is_urgent = report.silent_owners != report_.silent_owners;
-    report_ = std::move(report);
-    if (is_urgent) send_status();
-  });
+  host_.set_report_handler(
+      bind_to_loop<WitnessReport>(context.loop, scope_, [this](WitnessReport report) {
+        const bool is_urgent = report.silent_owners != report_.silent_owners;
+        report_ = std::move(report);
+        if (is_urgent) send_status();
+      }));
 
   const auto handle_node = [this, incarnation = member.incarnation](const auto& /*owner*/,
                                                                     const auto* /*previous*/,
                                                                     const auto* current) {
     if (current != nullptr && current->record.state() == proto::OWNER_STATE_FAILED &&
         contains_witness(current->record.witness_set(), incarnation)) {
-      send_status();
+      seal_failed_owners();
     }
   };
   subscriptions_ = {context.state.nodes.add_listener(handle_node),
                     context.state.cluster.add_listener([this](const auto&...) { apply_state(); })};
   status_timer_.start_periodic(LivenessTimings(failure_timeout).node_status_interval, [this] {
     apply_state();
-    send_status();
+    seal_failed_owners();
   });
   apply_state();
-  send_status();
-}
-
-void TieBreaker::handle_datagrams(std::span<const ReceivedDatagram> datagrams) {
-  host_.handle_datagrams(datagrams, context_.loop.get_time());
-  if (!iteration_timer_.is_pending()) run_iteration();
-}
-
-// An unused tie-breaker does not wake its controller up.
-void TieBreaker::run_iteration() {
-  const TimePoint current_time = context_.loop.get_time();
-  const TimePoint deadline = host_.run_iteration(current_time);
-  if (report_.witnessed_owners.empty()) return;
-  iteration_timer_.start_once(deadline - current_time, [this] { run_iteration(); });
+  seal_failed_owners();
 }
 
 void TieBreaker::apply_state() {
@@ -73,20 +51,38 @@ void TieBreaker::apply_state() {
       *directive.add_obsolete_owners() = to_proto(owner);
     }
   }
-  host_.handle_directive(directive);
+  host_.get_loop().post_task([&host = host_, directive = std::move(directive)] {
+    host.get_witness().handle_directive(directive);
+  });
+}
+
+// Sends a status with the seals.
+void TieBreaker::seal_failed_owners() {
+  const IncarnationId& incarnation = context_.transport.get_local_member().incarnation;
+  std::vector<OwnerId> owners;
+  for (const auto& [owner, entry] : context_.state.nodes.get_entries()) {
+    if (entry.record.state() == proto::OWNER_STATE_FAILED &&
+        contains_witness(entry.record.witness_set(), incarnation)) {
+      owners.push_back(owner);
+    }
+  }
+  using Seals = std::vector<proto::SealResponse>;
+  const auto send_seals = bind_to_loop<Seals>(context_.loop, scope_, [this](const Seals& seals) {
+    status_.mutable_seals()->Assign(seals.begin(), seals.end());
+    send_status();
+  });
+  host_.get_loop().post_task([&host = host_, owners = std::move(owners), send_seals] {
+    Seals seals;
+    seals.reserve(owners.size());
+    for (const OwnerId& owner : owners) seals.push_back(host.get_witness().seal_ledger(owner));
+    send_seals(std::move(seals));
+  });
 }
 
 void TieBreaker::send_status() {
   status_.set_sequence_number(status_.sequence_number() + 1);
   proto::ControlMessage message;
   proto::TieBreakerStatus& status = *message.mutable_tie_breaker_status() = status_;
-  const IncarnationId& incarnation = context_.transport.get_local_member().incarnation;
-  for (const auto& [owner, entry] : context_.state.nodes.get_entries()) {
-    if (entry.record.state() == proto::OWNER_STATE_FAILED &&
-        contains_witness(entry.record.witness_set(), incarnation)) {
-      *status.add_seals() = host_.seal_ledger(owner);
-    }
-  }
   report_.add_locations(*status.mutable_ledger_locations());
   context_.transport.send_to_controllers(message);
 }

@@ -2,33 +2,32 @@
 // domain. See shared/ledger/witness_rule.h.
 #pragma once
 
+#include "control_plane/membership/tie_breaker_host.h"
 #include "control_plane/store/controller_context.h"
-#include "shared/ledger/witness_host.h"
 
 namespace ipsecgw {
 
 // It takes from the controller's state what a node's witness takes from the scheduler's messages.
+// It runs on context.loop, and reaches its host only through tasks.
 class TieBreaker {
  public:
-  // output sends from endpoint. It and context must outlive this object.
-  TieBreaker(ControllerContext& context, const Endpoint& endpoint, DatagramOutput& output,
+  // host receives at endpoint. No other thread may run its loop yet, and that loop must run no task
+  // after the destruction of this object. context and host must outlive this object.
+  TieBreaker(ControllerContext& context, const Endpoint& endpoint, TieBreakerHost& host,
              Duration failure_timeout);
-
-  void handle_datagrams(std::span<const ReceivedDatagram> datagrams);
 
  private:
   void apply_state();
-  void run_iteration();
+  void seal_failed_owners();
   void send_status();
 
   ControllerContext& context_;
-  DropCounters drops_;
-  WitnessHost host_;
+  TieBreakerHost& host_;
   WitnessReport report_;
   proto::TieBreakerStatus status_;
-  Timer iteration_timer_;
   Timer status_timer_;
   std::vector<Subscription> subscriptions_;
+  CallbackScope scope_;
 };
 
 }  // namespace ipsecgw

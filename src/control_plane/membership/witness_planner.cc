@@ -38,6 +38,7 @@ WitnessPlanner::WitnessPlanner(const ClusterState& state, const MemberReports& r
     if (!is_live(entry.record) || hold_down.is_held_down(incarnation)) continue;
     candidates_[incarnation] = {.message = make_witness_candidate(state, entry.record.node()),
                                 .is_responsive = reports.nodes.is_responsive(incarnation)};
+    *candidates_[incarnation].message.mutable_owner() = to_proto(owner);
     if (!reports.nodes.is_responsive(incarnation) && !reports.nodes.is_silent(incarnation)) {
       has_unheard_candidate_ = true;
     }
@@ -101,6 +102,11 @@ std::optional<proto::WitnessSet> WitnessPlanner::plan_proposal(const proto::Node
   // The generation only tells proposals apart. The owner numbers its sets itself.
   proto::WitnessSet proposal = make_witness_set(revision_, selection.members);
   if (has_same_members(latest, proposal)) return std::nullopt;
+  // Members that the owner refuses would replace each other in every pass, by their ledger counts.
+  if (has_proposal(record) && proposal.witnesses_size() == latest.witnesses_size() &&
+      absl::c_is_permutation(list_healthy_members(proposal, owner), healthy_members)) {
+    return std::nullopt;
+  }
   set_witnesses(get_incarnation(record), latest, proposal);
   if (has_same_members(record.witness_set(), proposal)) proposal.Clear();
   return proposal;

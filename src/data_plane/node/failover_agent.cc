@@ -4,6 +4,18 @@
 
 namespace ipsecgw {
 
+FailoverAgent::FailoverAgent(EventLoop& loop, const std::vector<HostBinding<WorkerHost>>& workers,
+                             const HostBinding<WitnessHost>& witness, StandbyCopies& copies,
+                             WitnessSelector& witness_selector)
+    : loop_(loop),
+      workers_(workers),
+      witness_(witness),
+      copies_(copies),
+      witness_selector_(witness_selector) {
+  witness_.host->set_vote_handler(bind_to_loop<WitnessHost::TieBreakerVote>(
+      loop_, scope_, [this](const auto& vote) { relay_vote(vote.first, vote.second); }));
+}
+
 void FailoverAgent::handle_failures(const Failures& failures) {
   for (const proto::FailedOwner& failure : failures) {
     if (failed_owners_.add_owner(failure)) {
@@ -12,6 +24,7 @@ void FailoverAgent::handle_failures(const Failures& failures) {
       }
     }
     const OwnerId owner = to_owner_id(failure.owner());
+    witness_selector_.handle_failure(owner);
     std::map<WorkerIndex, WorkerCommands> batches;
     std::size_t tunnel_count = 0;
     for (WorkerCommands::Acquire& copy : copies_.take_copies(owner)) {
@@ -65,16 +78,42 @@ void FailoverAgent::handle_poll(WorkerIndex worker_index, const ReceivedPoll& re
       loop_, scope_, [this, worker_index, frontend = received.frontend](auto answer) {
         send_report(worker_index, frontend, std::move(answer));
       });
-  witness_.post_task([host = witness_.host, report, byte_count, suspects, send_answer]() mutable {
+  std::vector<NodeAddress> tie_breakers;
+  for (const proto::Witness& tie_breaker : witness_selector_.get_plan().tie_breakers()) {
+    tie_breakers.push_back(to_node_address(tie_breaker));
+  }
+  proto::VoteRequest request;
+  request.set_poll_number(poll.number());
+  request.set_frontend(static_cast<std::uint64_t>(received.frontend));
+  request.set_worker_index(worker_index);
+  request.set_tie_breaker_count(static_cast<std::uint32_t>(tie_breakers.size()));
+  witness_.post_task([host = witness_.host, report, byte_count, suspects, tie_breakers, request,
+                      send_answer]() mutable {
     *report.mutable_witness() = to_proto(host->get_incarnation());
     for (const OwnerId& suspect : suspects) {
       std::optional<proto::WitnessVote> vote = host->make_vote(suspect);
       if (!vote || byte_count >= max_failover_message_size) continue;
       byte_count += vote->ByteSizeLong();
+      if (std::ranges::any_of(vote->witness_sets(), has_tie_breaker)) {
+        *request.mutable_suspect() = vote->owner();
+        host->request_votes(request, tie_breakers);
+      }
       *report.add_votes() = std::move(*vote);
     }
     send_answer(std::move(report));
   });
+}
+
+void FailoverAgent::relay_vote(const IncarnationId& tie_breaker,
+                               const proto::VoteResponse& response) {
+  const proto::VoteRequest& request = response.request();
+  if (request.worker_index() >= workers_.size()) return;
+  proto::FailureReport report;
+  report.set_poll_number(request.poll_number());
+  *report.mutable_witness() = to_proto(tie_breaker);
+  report.set_tie_breaker_count(request.tie_breaker_count());
+  if (response.has_vote()) *report.add_votes() = response.vote();
+  send_report(request.worker_index(), LinkMemberId{request.frontend()}, std::move(report));
 }
 
 void FailoverAgent::send_report(WorkerIndex worker_index, std::optional<LinkMemberId> frontend,

@@ -1,12 +1,13 @@
-// A node's part in the failover of other nodes. It votes in the front ends' polls, and takes over
-// from each owner that a front end or a controller declares failed. It also admits the front
-// ends that they introduce.
+// A node's part in the failover of other nodes. It votes in the front ends' polls, relays the
+// tie-breakers' votes, and takes over from each owner that a front end or a controller declares
+// failed. It also admits the front ends that they introduce.
 #pragma once
 
 #include "data_plane/node/host_binding.h"
 #include "data_plane/node/standby_copies.h"
 #include "data_plane/transfer/failed_owners.h"
 #include "shared/ledger/witness_host.h"
+#include "shared/ledger/witness_selector.h"
 
 namespace ipsecgw {
 
@@ -17,8 +18,8 @@ class FailoverAgent {
 
   // Every reference must outlive this object.
   FailoverAgent(EventLoop& loop, const std::vector<HostBinding<WorkerHost>>& workers,
-                const HostBinding<WitnessHost>& witness, StandbyCopies& copies)
-      : loop_(loop), workers_(workers), witness_(witness), copies_(copies) {}
+                const HostBinding<WitnessHost>& witness, StandbyCopies& copies,
+                WitnessSelector& witness_selector);
 
   // Hands the copies of the owners' tunnels to the workers, and tells the front ends to divert.
   void handle_failures(const Failures& failures);
@@ -28,6 +29,7 @@ class FailoverAgent {
   void handle_poll(WorkerIndex worker_index, const ReceivedPoll& received);
 
  private:
+  void relay_vote(const IncarnationId& tie_breaker, const proto::VoteResponse& response);
   void send_report(WorkerIndex worker_index, std::optional<LinkMemberId> frontend,
                    proto::FailureReport report);
 
@@ -35,6 +37,7 @@ class FailoverAgent {
   const std::vector<HostBinding<WorkerHost>>& workers_;
   const HostBinding<WitnessHost>& witness_;
   StandbyCopies& copies_;
+  WitnessSelector& witness_selector_;
   FailedOwners failed_owners_;
   CallbackScope scope_;
 };

@@ -100,7 +100,8 @@ class NodeAgent {
   const HostBinding<WitnessHost> witness_;
 
   Owner owner_;
-  FailoverAgent failover_{loop_, workers_, witness_, owner_.standby_copies};
+  FailoverAgent failover_{loop_, workers_, witness_, owner_.standby_copies,
+                          owner_.witness_selector};
   TrafficReporter traffic_;
   bool is_stopping_ = false;
   std::size_t stopped_worker_count_ = 0;

@@ -6,6 +6,7 @@
 #include "data_plane/packet_io/link/drop_report.h"
 #include "data_plane/rate_control/overload_feedback.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/ledger/witness_rule.h"
 
 namespace ipsecgw {
 namespace {
@@ -16,6 +17,17 @@ constexpr Duration flush_retry_interval = 50us;
 std::unique_ptr<PacketOutput> create_output(EdgeOutput* edge_output, LinkPort& link) {
   if (edge_output == nullptr) return std::make_unique<RelayAdapter>(link);
   return std::make_unique<DirectAdapter>(*edge_output, link);
+}
+
+// After a cut between two sites, all of a worker's witnesses may be on its own side. Controllers
+// span three failure domains, so one of them reaches both sides if any process does.
+proto::WitnessSet list_relays(const proto::WitnessPlan& plan) {
+  proto::WitnessSet relays = plan.target();
+  for (const proto::Witness& tie_breaker : plan.tie_breakers()) {
+    if (contains_witness(relays, to_incarnation_id(tie_breaker.incarnation()))) continue;
+    *relays.add_witnesses() = tie_breaker;
+  }
+  return relays;
 }
 
 }  // namespace
@@ -48,7 +60,7 @@ void Worker::handle_directive(const proto::NodeDirective& directive, TimePoint c
   load_meter_.set_capacity(CapacityModel::from_node(directive.record().node()));
   frontends_.set_frontends(directive, current_time);
   transfers_.set_address(directive.record().node());
-  transfers_.set_relays(directive.witness_plan().target());
+  transfers_.set_relays(list_relays(directive.witness_plan()));
   ledger_.set_witness_plan(directive.witness_plan());
   handle_commit(current_time);
 }

@@ -5,6 +5,7 @@
 #include "shared/common/log.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/ledger/quorum.h"
+#include "shared/ledger/witness_rule.h"
 
 namespace ipsecgw {
 namespace {
@@ -24,6 +25,10 @@ void FailurePoller::remove_node(const OwnerId& owner) {
 
 void FailurePoller::set_silent(const OwnerId& owner, bool is_silent) {
   if (is_silent) {
+    if (suspects_.empty()) {
+      tie_breaker_polls_.clear();
+      tie_breaker_count_ = 0;
+    }
     suspects_.try_emplace(owner);
   } else {
     suspects_.erase(owner);
@@ -40,6 +45,11 @@ void FailurePoller::handle_report(const OwnerId& sender, const proto::FailureRep
   has_new_report_ = true;
   std::uint64_t& answered_poll = answered_polls_.at(sender);
   answered_poll = std::max(answered_poll, report.poll_number());
+  if (report.tie_breaker_count() != 0) {
+    std::uint64_t& poll_number = tie_breaker_polls_[to_incarnation_id(report.witness())];
+    poll_number = std::max(poll_number, report.poll_number());
+    tie_breaker_count_ = std::max(tie_breaker_count_, report.tie_breaker_count());
+  }
   for (const proto::WitnessVote& message : report.votes()) {
     const auto position = suspects_.find(to_owner_id(message.owner()));
     if (position == suspects_.end()) continue;
@@ -118,7 +128,7 @@ void FailurePoller::evaluate_suspects(TimePoint current_time) {
     const std::uint64_t poll_number =
         suspect.confirmation_time ? suspect.confirming_poll_number : suspect.first_poll_number;
     if (poll_number == 0 || !has_silent_quorum(suspect, poll_number) ||
-        !has_majority(poll_number)) {
+        !(has_majority(poll_number) || has_tie_breaker_majority(suspect, poll_number))) {
       continue;
     }
     if (!suspect.confirmation_time) {
@@ -127,7 +137,7 @@ void FailurePoller::evaluate_suspects(TimePoint current_time) {
           current_time + std::min(current_time - suspect.start_time, timings_.settle_time);
       continue;
     }
-    log_warning("owner {owner} has failed: most nodes answer, and its witnesses do not hear it",
+    log_warning("owner {owner} has failed: a majority answers, and its witnesses do not hear it",
                 owner.to_string());
     proto::FailedOwner& failure = failures.emplace_back();
     *failure.mutable_owner() = to_proto(owner);
@@ -141,6 +151,14 @@ bool FailurePoller::has_majority(std::uint64_t poll_number) const {
   const auto answer_count = absl::c_count_if(
       answered_polls_, [&](const auto& entry) { return entry.second >= poll_number; });
   return 2 * answer_count > std::ssize(answered_polls_);
+}
+
+bool FailurePoller::has_tie_breaker_majority(const Suspect& suspect,
+                                             std::uint64_t poll_number) const {
+  const auto tie_breaker_answer_count = absl::c_count_if(
+      tie_breaker_polls_, [&](const auto& entry) { return entry.second >= poll_number; });
+  return absl::c_all_of(suspect.witness_sets, has_tie_breaker) &&
+         std::cmp_greater(2 * tie_breaker_answer_count, tie_breaker_count_);
 }
 
 // An objection counts for three polls, so that one lost answer does not end it, but its sender's

@@ -3,7 +3,9 @@
 // One sealed witness ends an owner, so the evidence comes first. While an owner fails the probes,
 // the front end polls all nodes. The owner has failed if these hold in two polls:
 //
-// - Most nodes answer. At most one side of a partition has that majority.
+// - Most nodes answer. At most one side of a partition has that majority. An owner that has a
+//   tie-breaker is in a pool of two failure domains, one of which may hold most nodes. For it, the
+//   answers of most tie-breakers suffice too.
 // - A seal quorum of its witnesses finds it silent. It then commits nothing, and can be claimed.
 // - It does not answer, and no witness hears it. A partial fault has more than one remedy, and
 //   only the scheduler sees enough to choose one.
@@ -66,6 +68,8 @@ class FailurePoller {
 
   void evaluate_suspects(TimePoint current_time);
   [[nodiscard]] bool has_majority(std::uint64_t poll_number) const;
+  [[nodiscard]] bool has_tie_breaker_majority(const Suspect& suspect,
+                                              std::uint64_t poll_number) const;
   [[nodiscard]] bool has_objection(const OwnerId& owner, const Suspect& suspect) const;
   [[nodiscard]] static bool has_silent_quorum(const Suspect& suspect, std::uint64_t poll_number);
   void record_failure(const proto::FailedOwner& failure);
@@ -74,7 +78,9 @@ class FailurePoller {
   std::uint64_t poll_number_ = 0;
   TimePoint poll_time_;
   bool has_new_report_ = false;
-  std::map<OwnerId, std::uint64_t> answered_polls_;  // The latest of each node.
+  std::map<OwnerId, std::uint64_t> answered_polls_;           // The latest of each node.
+  std::map<IncarnationId, std::uint64_t> tie_breaker_polls_;  // Likewise, while there is a suspect.
+  std::uint32_t tie_breaker_count_ = 0;                       // The highest of those answers.
   std::map<OwnerId, Suspect> suspects_;
   std::map<OwnerId, Announcement> announcements_;
   std::vector<OwnerId> failed_owners_;

@@ -42,6 +42,13 @@ class FailurePollerTest : public testing::Test {
       informed_nodes_.insert(index);
     }
     poller_.handle_report(make_owner(index), report, time_);
+    for (std::uint64_t relayed = 0; index == 1 && relayed < answering_tie_breaker_count_;
+         ++relayed) {
+      *report.mutable_witness() = to_proto(IncarnationId{3, relayed});
+      report.set_tie_breaker_count(3);
+      if (relayed > 0) report.clear_votes();
+      poller_.handle_report(make_owner(index), report, time_);
+    }
   }
 
   void run_for(Duration duration) {
@@ -64,6 +71,7 @@ class FailurePollerTest : public testing::Test {
   std::set<std::uint64_t> hearing_witnesses_;
   std::set<std::uint64_t> informed_nodes_;
   std::vector<OwnerId> failed_owners_;
+  std::uint64_t answering_tie_breaker_count_ = 0;
   int poll_count_ = 0;
 };
 
@@ -93,6 +101,22 @@ TEST_F(FailurePollerTest, NeedsMostNodes) {
   unreachable_nodes_ = {0, 4, 5, 6};
   run_for(10s);
   EXPECT_THAT(failed_owners_, IsEmpty());
+}
+
+// Node 1 and the first of three tie-breakers are the witnesses, and most nodes are unreachable.
+TEST_F(FailurePollerTest, TakesMostTieBreakersInPlaceOfMostNodes) {
+  witness_set_.mutable_witnesses()->DeleteSubrange(2, 1);
+  *witness_set_.mutable_witnesses(1)->mutable_incarnation() = to_proto(IncarnationId{3, 0});
+  witness_set_.mutable_witnesses(1)->set_is_tie_breaker(true);
+  unreachable_nodes_ = {0, 2, 3, 4, 5};
+  answering_tie_breaker_count_ = 1;
+  run_for(2s);
+  EXPECT_THAT(failed_owners_, IsEmpty());
+
+  answering_tie_breaker_count_ = 2;
+  run_for(2s);
+
+  EXPECT_THAT(failed_owners_, ElementsAre(make_owner(0)));
 }
 
 TEST_F(FailurePollerTest, NeedsASealQuorum) {

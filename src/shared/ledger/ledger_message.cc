@@ -53,6 +53,7 @@ void write_update_header(const UpdateHeader& header, MutableByteSpan payload) {
   cursor.write_integer(header.round);
   cursor.write_integer(header.checkpoint_round);
   cursor.write_integer(header.authority_version);
+  cursor.write_integer(static_cast<std::uint8_t>(header.is_unanswered));
 }
 
 void append_record(const LedgerRecord& record, Bytes& payload) {
@@ -89,7 +90,9 @@ std::size_t write_record(const LedgerRecord& record, bool has_serial_number,
 
 std::optional<UpdateHeader> parse_update(ByteSpan payload, std::vector<LedgerRecord>& records) {
   records.clear();
-  if (payload.size() < UpdateHeader::encoded_size) return std::nullopt;
+  if (payload.size() < UpdateHeader::encoded_size || payload[UpdateHeader::encoded_size - 1] > 1) {
+    return std::nullopt;
+  }
   for (ByteSpan input = payload.subspan(UpdateHeader::encoded_size); !input.empty();) {
     if (!parse_record(input, records.emplace_back())) return std::nullopt;
     input = input.subspan(records.back().get_encoded_size());
@@ -100,7 +103,8 @@ std::optional<UpdateHeader> parse_update(ByteSpan payload, std::vector<LedgerRec
                       .number = cursor.read_integer<UpdateNumber>(),
                       .round = cursor.read_integer<LedgerRound>(),
                       .checkpoint_round = cursor.read_integer<LedgerRound>(),
-                      .authority_version = cursor.read_integer<std::uint32_t>()};
+                      .authority_version = cursor.read_integer<std::uint32_t>(),
+                      .is_unanswered = cursor.read_integer<std::uint8_t>() != 0};
 }
 
 std::array<std::uint8_t, Acknowledgement::encoded_size> encode_acknowledgement(

@@ -86,10 +86,10 @@ struct LedgerAuthority {
 };
 
 // owner (16) | worker index (4) | plan_version (8) | number (8) | round (8) | checkpoint_round (8)
-// | authority_version (4), followed by any number of records. A heartbeat has number 0 and no
-// record.
+// | authority_version (4) | is_unanswered (1), followed by any number of records. A heartbeat has
+// number 0 and no record.
 struct UpdateHeader {
-  static constexpr std::size_t encoded_size = 56;
+  static constexpr std::size_t encoded_size = 57;
 
   WorkerId worker;
   std::uint64_t plan_version = 0;  // Of the worker's WitnessPlan.
@@ -98,6 +98,9 @@ struct UpdateHeader {
   LedgerRound checkpoint_round = 0;  // A committed round that carried every entry, or zero.
   std::uint32_t authority_version =
       0;  // A witness that knows only older ones acknowledges nothing.
+  // No witness has answered the worker for failure_timeout. It may still send, but it forwards
+  // nothing, so such an update does not end its silence.
+  bool is_unanswered = false;
 
   bool operator==(const UpdateHeader&) const = default;
 };

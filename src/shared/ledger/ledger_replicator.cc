@@ -175,7 +175,8 @@ void LedgerReplicator::queue_payload(UpdateNumber number, LedgerRound round,
                        .number = number,
                        .round = round,
                        .checkpoint_round = committed_checkpoint_round_,
-                       .authority_version = authority_.version},
+                       .authority_version = authority_.version,
+                       .is_unanswered = witnesses_.is_every_witness_silent()},
                       payload);
   channel_.queue_message(NodeMessageKind::ledger_update, recipient.address, payload);
   counters_.sent_datagrams.increment();

@@ -91,8 +91,8 @@ LedgerWitness::Entry& LedgerWitness::open_entry(const LedgerRecord& record, Work
 
 void LedgerWitness::apply_update(const UpdateHeader& header, WorkerLedger& ledger) {
   const Duration time = liveness_.get_observed_time();
-  if (time - std::exchange(ledger.last_receive_time, time) >
-      liveness_.get_timings().steady_max_gap) {
+  if (!header.is_unanswered && time - std::exchange(ledger.last_receive_time, time) >
+                                   liveness_.get_timings().steady_max_gap) {
     ledger.last_gap_time = time;
   }
   ledger.plan_version = std::max(ledger.plan_version, header.plan_version);

@@ -31,6 +31,8 @@ enum class NodeMessageKind : std::uint8_t {
   claim = 6,  // As the three above, for LedgerWitness::handle_claim().
   claim_to_relay = 7,
   claim_from_relay = 8,
+  vote_request = 9,  // A proto::VoteRequest for a tie-breaker's WitnessHost.
+  vote_response = 10,
   ledger_authority = 20,  // A proto::AuthorityNotice for LedgerWitness.
 };
 
@@ -40,7 +42,8 @@ enum class NodeMessageKind : std::uint8_t {
   const NodeMessageKind kind{datagram[1]};
   return kind == NodeMessageKind::ledger_update || kind == NodeMessageKind::transfer_to_relay ||
          kind == NodeMessageKind::claim || kind == NodeMessageKind::claim_to_relay ||
-         kind == NodeMessageKind::claim_from_relay || kind == NodeMessageKind::ledger_authority;
+         kind == NodeMessageKind::claim_from_relay || kind == NodeMessageKind::ledger_authority ||
+         kind == NodeMessageKind::vote_request || kind == NodeMessageKind::vote_response;
 }
 
 struct NodeAddress {

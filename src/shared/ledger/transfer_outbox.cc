@@ -50,8 +50,7 @@ proto::TransferBatch& TransferOutbox::reserve_message(const NodeAddress& recipie
   OpenBatch& batch = batches_[{recipient.incarnation, recipient.endpoint}];
   batch.recipient = recipient;
   const std::size_t field_size = max_field_header_size + message_size;
-  if (relay_header_size + batch.byte_count + field_size > channel_.get_max_payload_size())
-    close_batch(batch);
+  if (relay_header_size + batch.byte_count + field_size > max_payload_size_) close_batch(batch);
   batch.byte_count += field_size;
   return batch.messages;
 }

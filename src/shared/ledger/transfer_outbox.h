@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "proto/release.pb.h"
@@ -13,8 +14,12 @@ class TransferOutbox {
   enum class Recipients : std::uint8_t { workers, witnesses };
 
   // channel must outlive this object, and its payload must fit a response with a full bitmap.
-  TransferOutbox(NodeChannel& channel, Recipients recipients)
-      : channel_(channel), recipients_(recipients) {}
+  // max_payload_size can lower the limit of channel.
+  TransferOutbox(NodeChannel& channel, Recipients recipients,
+                 std::size_t max_payload_size = SIZE_MAX)
+      : channel_(channel),
+        recipients_(recipients),
+        max_payload_size_(std::min(max_payload_size, channel.get_max_payload_size())) {}
 
   void queue_request(const NodeAddress& recipient, proto::ReleaseRequest request);
   void queue_response(const NodeAddress& recipient, proto::ReleaseResponse response);
@@ -40,6 +45,7 @@ class TransferOutbox {
 
   NodeChannel& channel_;
   Recipients recipients_;
+  std::size_t max_payload_size_;
   std::map<std::pair<IncarnationId, Endpoint>, OpenBatch> batches_;
 };
 

@@ -1,5 +1,6 @@
 #include "shared/ledger/witness_host.h"
 
+#include "shared/common/message_validation.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/ledger/transfer_relay.h"
 
@@ -36,8 +37,9 @@ WitnessHost::WitnessHost(const WitnessOptions& options, DatagramOutput& output,
 void WitnessHost::handle_directive(const proto::NodeDirective& directive) {
   if (!channel_ && !directive.ledger_key().empty()) {
     channel_.emplace(options_.incarnation, as_byte_span(directive.ledger_key()),
-                     options_.max_datagram_size, random_, output_);
-    outbox_.emplace(*channel_, TransferOutbox::Recipients::workers);
+                     std::max(options_.max_datagram_size, options_.max_relayed_datagram_size),
+                     random_, output_);
+    outbox_.emplace(*channel_, TransferOutbox::Recipients::workers, get_max_payload_size());
   }
   if (channel_) channel_->set_keys(directive);
   for (const proto::Id128& owner : directive.obsolete_owners()) {
@@ -62,6 +64,16 @@ std::optional<proto::WitnessVote> WitnessHost::make_vote(const OwnerId& owner) c
     *vote.add_witness_sets() = std::move(set);
   }
   return vote;
+}
+
+void WitnessHost::request_votes(const proto::VoteRequest& request,
+                                std::span<const NodeAddress> tie_breakers) {
+  if (!channel_) return;
+  const std::string payload = request.SerializeAsString();
+  for (const NodeAddress& tie_breaker : tie_breakers) {
+    channel_->queue_message(NodeMessageKind::vote_request, tie_breaker, as_byte_span(payload));
+  }
+  channel_->flush_messages();
 }
 
 void WitnessHost::handle_datagrams(std::span<const ReceivedDatagram> datagrams,
@@ -95,6 +107,10 @@ Expected<void, DropReason> WitnessHost::handle_datagram(const ReceivedDatagram& 
     case NodeMessageKind::transfer_to_relay:
     case NodeMessageKind::claim_to_relay:
       return relay_transfer(message, *channel_);
+    case NodeMessageKind::vote_request:
+      return answer_vote_request(message);
+    case NodeMessageKind::vote_response:
+      return handle_vote_response(message);
     default:
       return make_unexpected(DropReason::malformed_node_message);
   }
@@ -110,6 +126,37 @@ Expected<void, DropReason> WitnessHost::answer_claims(const NodeMessage& message
       outbox_->queue_claim_response(message.sender, std::move(part));
     }
   }
+  return {};
+}
+
+Expected<void, DropReason> WitnessHost::answer_vote_request(const NodeMessage& message) {
+  proto::VoteResponse response;
+  proto::VoteRequest& request = *response.mutable_request();
+  if (!request.ParseFromArray(message.payload.data(), static_cast<int>(message.payload.size()))) {
+    return make_unexpected(DropReason::malformed_node_message);
+  }
+  if (std::optional<proto::WitnessVote> vote = make_vote(to_owner_id(request.suspect()))) {
+    *response.mutable_vote() = std::move(*vote);
+    // The vote of the requesting node names the sets too.
+    if (response.ByteSizeLong() > get_max_payload_size())
+      response.mutable_vote()->clear_witness_sets();
+  }
+  if (response.ByteSizeLong() > get_max_payload_size()) {
+    return make_unexpected(DropReason::packet_too_large);
+  }
+  channel_->queue_message(NodeMessageKind::vote_response, message.sender,
+                          as_byte_span(response.SerializeAsString()));
+  return {};
+}
+
+Expected<void, DropReason> WitnessHost::handle_vote_response(const NodeMessage& message) {
+  proto::VoteResponse response;
+  if (!vote_handler_ ||
+      !response.ParseFromArray(message.payload.data(), static_cast<int>(message.payload.size())) ||
+      !has_valid_addresses(response)) {
+    return make_unexpected(DropReason::malformed_node_message);
+  }
+  vote_handler_({message.sender.incarnation, std::move(response)});
   return {};
 }
 

@@ -15,6 +15,7 @@ struct WitnessOptions {
   IncarnationId incarnation;
   std::size_t max_datagram_size = 0;
   Duration failure_timeout{};
+  std::size_t max_relayed_datagram_size = 0;  // Zero means max_datagram_size.
 };
 
 struct WitnessReport {
@@ -32,6 +33,9 @@ struct WitnessReport {
 class WitnessHost {
  public:
   using ReportHandler = std::function<void(WitnessReport)>;
+  // The first is the tie-breaker that has answered.
+  using TieBreakerVote = std::pair<IncarnationId, proto::VoteResponse>;
+  using VoteHandler = std::function<void(TieBreakerVote)>;
 
   // output, random and drops must outlive this object.
   WitnessHost(const WitnessOptions& options, DatagramOutput& output, RandomSource& random,
@@ -39,12 +43,15 @@ class WitnessHost {
 
   // handler is called from run_iteration() with each change.
   void set_report_handler(ReportHandler handler) { report_handler_ = std::move(handler); }
+  // handler is called from handle_datagrams() with each answer to request_votes().
+  void set_vote_handler(VoteHandler handler) { vote_handler_ = std::move(handler); }
 
   // Takes the ledger key and the obsolete owners.
   void handle_directive(const proto::NodeDirective& directive);
   [[nodiscard]] proto::SealResponse seal_ledger(const OwnerId& owner);
   // Returns nullopt unless this process holds a ledger of owner.
   [[nodiscard]] std::optional<proto::WitnessVote> make_vote(const OwnerId& owner) const;
+  void request_votes(const proto::VoteRequest& request, std::span<const NodeAddress> tie_breakers);
   // Sends the answers before it returns.
   void handle_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
   [[nodiscard]] TimePoint run_iteration(TimePoint current_time);
@@ -56,12 +63,18 @@ class WitnessHost {
   [[nodiscard]] Expected<void, DropReason> handle_datagram(const ReceivedDatagram& datagram,
                                                            TimePoint current_time);
   [[nodiscard]] Expected<void, DropReason> answer_claims(const NodeMessage& message);
+  [[nodiscard]] Expected<void, DropReason> answer_vote_request(const NodeMessage& message);
+  [[nodiscard]] Expected<void, DropReason> handle_vote_response(const NodeMessage& message);
+  [[nodiscard]] std::size_t get_max_payload_size() const {
+    return options_.max_datagram_size - NodeChannel::overhead_size;
+  }
 
   WitnessOptions options_;
   DatagramOutput& output_;
   RandomSource& random_;
   DropCounters& drops_;
   ReportHandler report_handler_;
+  VoteHandler vote_handler_;
   std::optional<NodeChannel> channel_;    // Unset until a directive brings the ledger key.
   std::optional<TransferOutbox> outbox_;  // Set with channel_.
   LedgerWitness witness_;

@@ -106,6 +106,10 @@ bool contains_witness(const proto::WitnessSet& set, const IncarnationId& witness
   });
 }
 
+NodeAddress to_node_address(const proto::Witness& witness) {
+  return {to_incarnation_id(witness.incarnation()), to_endpoint(witness.endpoint())};
+}
+
 bool has_same_members(const proto::WitnessSet& first, const proto::WitnessSet& second) {
   return (first.generation() == 0) == (second.generation() == 0) &&
          absl::c_is_permutation(first.witnesses(), second.witnesses(),

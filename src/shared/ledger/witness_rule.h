@@ -6,11 +6,13 @@
 // Where nodes are in only one other unit, a controller in a third is the second witness.
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
 #include "proto/membership.pb.h"
 #include "shared/common/identifiers.h"
+#include "shared/ledger/node_channel.h"
 
 namespace ipsecgw {
 
@@ -31,6 +33,10 @@ struct WitnessSelection {
 [[nodiscard]] proto::WitnessSet make_witness_set(std::uint64_t generation,
                                                  const WitnessCandidates& members);
 [[nodiscard]] bool contains_witness(const proto::WitnessSet& set, const IncarnationId& witness);
+[[nodiscard]] inline bool has_tie_breaker(const proto::WitnessSet& set) {
+  return std::ranges::any_of(set.witnesses(), &proto::Witness::is_tie_breaker);
+}
+[[nodiscard]] NodeAddress to_node_address(const proto::Witness& witness);
 [[nodiscard]] bool has_same_members(const proto::WitnessSet& first,
                                     const proto::WitnessSet& second);
 

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "shared/common/proto_conversion.h"
+#include "shared/ledger/quorum.h"
 
 namespace ipsecgw {
 namespace {
@@ -33,8 +34,12 @@ void WitnessSelector::handle_directive(const proto::NodeDirective& directive) {
   }
   directory_id_ = directive.witness_directory_id();
   directory_.clear();
+  tie_breakers_.Clear();
+  std::set<OwnerId> failed_owners = std::exchange(failed_owners_, {});
   for (proto::WitnessCandidate& candidate : *directory.mutable_candidates()) {
     const IncarnationId incarnation = get_witness_id(candidate.witness());
+    if (candidate.witness().is_tie_breaker()) *tie_breakers_.Add() = candidate.witness();
+    failed_owners_.insert(failed_owners.extract(to_owner_id(candidate.owner())));
     directory_.emplace(incarnation, std::move(candidate));
   }
 }
@@ -71,6 +76,7 @@ bool WitnessSelector::update_plan(std::uint64_t settled_generation,
   }
   *plan.mutable_stored() = record_.witness_set();
   plan.set_join_revision(join_revision_);
+  *plan.mutable_tie_breakers() = tie_breakers_;
   if (plan.SerializeAsString() == plan_.SerializeAsString()) return false;
   plan.set_version(plan_.version() + 1);
   plan_ = std::move(plan);
@@ -115,6 +121,8 @@ std::optional<proto::WitnessSet> WitnessSelector::select_target() {
           select_witnesses(record_.node(), list_healthy_members(target)).tolerance) {
     return std::nullopt;
   }
+  // It may be this failure domain that is cut off, and a claimant could not reach a set within it.
+  if (!has_remote_seal_quorum(repair.members) && is_eviction_pending()) return settled_set_;
   // It may be this node that is cut off, and without witnesses it could not fail over.
   if (repair.members.empty() && has_other_node()) {
     return settled_set_.generation() != 0 ? std::optional(settled_set_) : std::nullopt;
@@ -131,7 +139,7 @@ WitnessSelection WitnessSelector::select_repair(bool skips_suspected_domains) co
   const proto::Id128& owner = record_.node().incarnation();
   std::map<std::pair<TimePoint, std::uint64_t>, const proto::WitnessCandidate*> ranking;
   for (const auto& [incarnation, candidate] : directory_) {
-    if (candidate.is_draining() || is_suspected(incarnation) ||
+    if (candidate.is_draining() || is_suspected(incarnation) || has_failed_owner(incarnation) ||
         (skips_suspected_domains &&
          suspicion_counts[candidate.failure_domain()] >= max_suspicions_per_domain)) {
       continue;
@@ -157,6 +165,27 @@ WitnessCandidates WitnessSelector::list_healthy_members(const proto::WitnessSet&
   return members;
 }
 
+// Whether the settled set outlasts this failure domain, and has a silent node that is still a
+// member of the pool. That node reports this owner too, so one of the two will be evicted.
+bool WitnessSelector::is_eviction_pending() const {
+  WitnessCandidates members;
+  bool has_silent_node = false;
+  for (const proto::Witness& witness : settled_set_.witnesses()) {
+    const auto candidate = directory_.find(get_witness_id(witness));
+    if (candidate == directory_.end() || has_failed_owner(candidate->first)) continue;
+    members.push_back(&candidate->second);
+    has_silent_node |= !witness.is_tie_breaker() && is_suspected(candidate->first);
+  }
+  return has_silent_node && has_remote_seal_quorum(members);
+}
+
+bool WitnessSelector::has_remote_seal_quorum(const WitnessCandidates& members) const {
+  const auto remote_count = absl::c_count_if(members, [this](const auto* member) {
+    return member->failure_domain() != record_.node().failure_domain();
+  });
+  return std::cmp_greater_equal(remote_count, get_seal_quorum(members.size()));
+}
+
 bool WitnessSelector::has_other_node() const {
   return absl::c_any_of(directory_, [this](const auto& entry) {
     const proto::Witness& witness = entry.second.witness();
@@ -168,7 +197,14 @@ bool WitnessSelector::has_other_node() const {
 // A new scheduler's directory lacks the tie-breakers that it has not heard yet.
 bool WitnessSelector::has_failed(const proto::Witness& witness) const {
   const IncarnationId incarnation = get_witness_id(witness);
+  if (has_failed_owner(incarnation)) return true;
   return is_suspected(incarnation) || (!witness.is_tie_breaker() && is_evicted(incarnation));
+}
+
+bool WitnessSelector::has_failed_owner(const IncarnationId& witness) const {
+  const auto candidate = directory_.find(witness);
+  return candidate != directory_.end() && candidate->second.has_owner() &&
+         failed_owners_.contains(to_owner_id(candidate->second.owner()));
 }
 
 bool WitnessSelector::is_evicted(const IncarnationId& witness) const {

@@ -1,7 +1,8 @@
 // Decides the witness set of one owner, for all its workers, without a controller.
 //
-// It replaces a witness that is silent or has left the directory. Every other change is the
-// scheduler's proposal, which it takes unless a member has failed. The store only gets a report.
+// It replaces a witness that is silent, has left the directory or is known to have failed. Every
+// other change is the scheduler's proposal, which it takes unless a member has failed. The store
+// only gets a report.
 #pragma once
 
 #include <map>
@@ -19,6 +20,9 @@ class WitnessSelector {
  public:
   // Takes the directory, and the record if there is one. directive is not older than the last.
   void handle_directive(const proto::NodeDirective& directive);
+
+  // A node whose owner has failed answers no poll, and without the store it stays in the directory.
+  void handle_failure(const OwnerId& owner) { failed_owners_.insert(owner); }
 
   // settled_generation is that of the set to which every worker has moved, or else zero. Returns
   // whether the plan changed. Call it after each directive and each change of the arguments, and
@@ -42,8 +46,11 @@ class WitnessSelector {
   [[nodiscard]] std::optional<proto::WitnessSet> select_target();
   [[nodiscard]] WitnessSelection select_repair(bool skips_suspected_domains) const;
   [[nodiscard]] WitnessCandidates list_healthy_members(const proto::WitnessSet& set) const;
+  [[nodiscard]] bool is_eviction_pending() const;
+  [[nodiscard]] bool has_remote_seal_quorum(const WitnessCandidates& members) const;
   [[nodiscard]] bool has_other_node() const;
   [[nodiscard]] bool has_failed(const proto::Witness& witness) const;
+  [[nodiscard]] bool has_failed_owner(const IncarnationId& witness) const;
   [[nodiscard]] bool is_evicted(const IncarnationId& witness) const;
   [[nodiscard]] bool is_suspected(const IncarnationId& witness) const;
 
@@ -51,6 +58,8 @@ class WitnessSelector {
   Revision join_revision_ = 0;
   std::uint64_t directory_id_ = 0;  // Zero until the first directory.
   std::map<IncarnationId, proto::WitnessCandidate> directory_;
+  google::protobuf::RepeatedPtrField<proto::Witness> tie_breakers_;  // Those of directory_.
+  std::set<OwnerId> failed_owners_;  // Each is kept until a directory lacks it.
 
   std::set<IncarnationId> silent_witnesses_;
   std::map<IncarnationId, Suspicion> suspicions_;

@@ -8,13 +8,6 @@
 #include "shared/ledger/witness_rule.h"
 
 namespace ipsecgw {
-namespace {
-
-NodeAddress get_address(const proto::Witness& witness) {
-  return {to_incarnation_id(witness.incarnation()), to_endpoint(witness.endpoint())};
-}
-
-}  // namespace
 
 std::uint64_t get_witness_set_id(const proto::WitnessSet& set) {
   std::uint64_t id = set.generation();
@@ -34,6 +27,7 @@ std::vector<NodeAddress> WitnessTracker::set_members(std::uint64_t plan_version,
                                                      const proto::WitnessSet& stored) {
   const std::uint64_t previous_next_id = std::exchange(next_id_, get_witness_set_id(next));
   current_id_ = get_witness_set_id(current);
+  if (witnesses_.empty()) last_answer_time_ = liveness_.get_observed_time();
   for (Witness& witness : witnesses_) witness.is_current = witness.is_next = false;
   for (const proto::Witness& member : current.witnesses()) {
     find_or_add_witness(member).is_current = true;
@@ -65,7 +59,7 @@ WitnessTracker::Witness* WitnessTracker::find_witness(const IncarnationId& incar
 }
 
 WitnessTracker::Witness& WitnessTracker::find_or_add_witness(const proto::Witness& member) {
-  const NodeAddress address = get_address(member);
+  const NodeAddress address = to_node_address(member);
   for (Witness& witness : witnesses_) {
     if (witness.address == address) return witness;
   }
@@ -79,7 +73,7 @@ void WitnessTracker::record_acknowledgement(const IncarnationId& sender,
   Witness* witness = find_witness(sender);
   if (witness == nullptr || acknowledgement.plan_version < witness->first_plan_version) return;
   witness->has_answered = true;
-  witness->last_receive_time = liveness_.get_observed_time();
+  last_answer_time_ = witness->last_receive_time = liveness_.get_observed_time();
   witness->received.merge_numbers(acknowledgement.received);
 }
 

@@ -68,6 +68,10 @@ class WitnessTracker {
   [[nodiscard]] bool is_silent(const Witness& witness) const {
     return liveness_.is_silent(witness.last_receive_time);
   }
+  // Unlike is_silent(), it gives a new member no time to answer, unless there was none before.
+  [[nodiscard]] bool is_every_witness_silent() const {
+    return liveness_.is_silent(last_answer_time_);
+  }
   [[nodiscard]] bool is_answer_overdue(const Witness& witness) const {
     return !witness.has_answered || get_silence(witness) > get_timings().heartbeat_interval * 3 / 2;
   }
@@ -80,6 +84,7 @@ class WitnessTracker {
   Witness& find_or_add_witness(const proto::Witness& member);
 
   LivenessMonitor liveness_;
+  Duration last_answer_time_{};
   std::uint64_t current_id_ = 0;
   std::uint64_t next_id_ = 0;
   std::vector<Witness> witnesses_;
