@@ -52,6 +52,7 @@ Cluster::Cluster(const ClusterOptions& cluster_options)
         data_path);
   };
   const auto get_next_domain = [this] {
+    if (!options.failure_domains.empty()) return options.failure_domains.at(processes_.size());
     return fmt::format("domain{}", processes_.size() % options.domain_count);
   };
   for (std::size_t index = 0; index < options.controller_count; ++index) {

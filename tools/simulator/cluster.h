@@ -24,6 +24,8 @@ struct ClusterOptions {
   double direct_path_ratio = 0;
   // Each role's processes are in consecutive failure domains, modulo this count.
   std::size_t domain_count = 4;
+  // If not empty, it replaces that rule: the domain of each controller, front end and node in turn.
+  std::vector<std::string> failure_domains{};
   bool has_zones = false;  // The failure domains are zones, and each node has a rack to itself.
   std::uint64_t node_bits_per_second = 10'000'000'000;
   std::uint64_t node_packets_per_second = 2'000'000;

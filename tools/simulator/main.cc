@@ -9,6 +9,7 @@
 #include "simulator/laptop_run.h"
 #include "simulator/scale_run.h"
 #include "simulator/seeded_run.h"
+#include "simulator/single_faults.h"
 #include "simulator/store_outage_run.h"
 
 namespace ipsecgw::simulator {
@@ -105,6 +106,15 @@ Expected<bool> run_mode(const std::string& mode, const Arguments& arguments) {
     return run_scripts(arguments, list_interleaving_scripts(), FaultModel::participant_crash);
   if (mode == "takeovers")
     return run_scripts(arguments, list_takeover_scripts(), FaultModel::controller_takeover);
+  if (mode == "single-faults") {
+    const std::vector<SingleFault> faults = list_single_faults();
+    const std::uint64_t count =
+        arguments.count.value_or((faults.size() - 1) / arguments.stride + 1);
+    return run_selection(arguments, "case", count, [&](std::uint64_t number) {
+      return run_single_fault(faults[number % faults.size()], /*seed=*/number,
+                              arguments.is_verbose);
+    });
+  }
   if (mode == "store-outage") {
     return run_selection(arguments, "seed", arguments.count.value_or(1), [&](std::uint64_t seed) {
       return run_with_store_outage({.seed = seed, .is_verbose = arguments.is_verbose},
@@ -127,12 +137,12 @@ int run_command(int argc, char** argv) {
                                 "NONNEGATIVE");
   app.add_option(
          "mode", mode,
-         "Random runs of sites or laptops, one of the two enumerations, one large run, or a long "
+         "Random runs of sites or laptops, one of three enumerations, one large run, or a long "
          "store outage")
       ->required()
-      ->transform(
-          CLI::IsMember({"seeds", "laptops", "interleavings", "takeovers", "scale", "store-outage"},
-                        CLI::ignore_case));
+      ->transform(CLI::IsMember({"seeds", "laptops", "interleavings", "takeovers", "single-faults",
+                                 "scale", "store-outage"},
+                                CLI::ignore_case));
   app.add_option("--first", arguments.first, "The first seed or script (default: 0)")
       ->check(not_negative);
   app.add_option("--count", arguments.count, "How many to run (default: one seed, or all scripts)")
