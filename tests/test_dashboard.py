@@ -168,6 +168,10 @@ def test_tenant_sees_only_itself_until_its_token_is_revoked(
     browser.sign_in(server.endpoint, token, "/pool")
 
     browser.wait_for_texts("tbody a", [site.tunnel_name])
+    browser.open_route("/tunnels?node=absent&search=absent")
+    browser.wait_for_text(".results footer", "0 tunnels")
+    browser.open_route("/tunnels?node=absent")
+    browser.wait_for_texts("tbody a", [site.tunnel_name])
     assert browser.list_texts("nav a") == ["Tunnels"] and "Node" not in browser.list_texts("th")
     browser.find_element("tbody a").click()
     browser.wait_for_text("dl", site.tunnel["gateway_id"])
@@ -426,6 +430,32 @@ def test_stale_totals_are_not_charted_as_idle(new_cluster: Cluster, browser: Bro
             time.sleep(1)
             assert send_and_check_rate()
         new_cluster.run_json("cluster up")
+    browser.find_element("#sign-out").click()
+
+
+def test_outages_show_their_reasons_and_no_invented_state(new_cluster: Cluster,
+                                                          browser: Browser) -> None:
+    endpoint = new_cluster.run_json("cluster up", controllers=1)["api_endpoints"][0]
+    token = CheckedConnection(new_cluster).token
+    browser.sign_in(endpoint, token)
+    browser.wait_for_texts(".statistic .good", ["Ready"])
+
+    kill_processes(new_cluster, "store-1", "store-2")
+    browser.wait_for_text("[role=alert]", "cannot reach the store")
+    browser.wait_for_text(".outdated .statistic:first-child", "Degraded", "tunnels still rekey")
+
+    new_cluster.signal_process("controller-1", signal.SIGSTOP)
+    try:
+        browser.open_route("/pool?again")
+        browser.wait_for_text(".statistic", "Unknown")
+        assert browser.find_element("[aria-label='Front-end groups'] ol").get_attribute(
+            "data-empty") == "No current data"
+        browser.find_element("#sign-out").click()
+        browser.press_keys(token, Keys.ENTER)
+        browser.wait_for_text("[role=alert]", "does not answer")
+    finally:
+        new_cluster.signal_process("controller-1", signal.SIGCONT)
+    browser.wait_for_text("#identity", "Operator")
     browser.find_element("#sign-out").click()
 
 

@@ -190,8 +190,9 @@ Expected<void> ApiCall::check_store_available() const {
   if (is_store_available) return {};
   const std::string cause =
       principal.is_operator() ? backend.context.store.get_diagnosis().cause : "";
-  return make_error(ErrorCode::unavailable,
-                    "the store does not answer, so this attempt changed nothing{}",
+  return make_error(ErrorCode::unavailable, "the store does not answer, so {}{}",
+                    request.method == "GET" ? "this request must be repeated later"
+                                            : "this attempt changed nothing",
                     cause.empty() ? "" : "; " + cause);
 }
 

@@ -66,6 +66,20 @@ Finding check_selectors(const ClusterState& state, TunnelIndex index) {
   return {"ok", "Every pair of prefixes has a child SA."};
 }
 
+bool has_current_traffic(const proto::TunnelTraffic& totals, std::size_t tunnel_count,
+                         WallTime wall_time) {
+  return totals.unix_milliseconds() >=
+         get_completeness_time(totals, tunnel_count, wall_time) - max_drop_gap / 1ms;
+}
+
+const nlohmann::json& select_failure_cause(const nlohmann::json& events) {
+  for (auto event = events.rbegin(); event != events.rend(); ++event) {
+    if (event->at("kind") != "negotiation_failed") break;
+    if (event->value("message", "").find("the peer refused") == std::string::npos) return *event;
+  }
+  return events.back();
+}
+
 Finding check_recent_events(const nlohmann::json& events, WallTime wall_time) {
   // Timestamps of this form compare as text.
   const std::string oldest_time = format_timestamp(get_oldest_symptom_time(wall_time));

@@ -88,12 +88,14 @@ class Diagnosis {
   void add_response(const proto::PathCheckResponse& response) {
     ++response_count_;
     if (!response.reaches_worker()) ++disconnected_count_;
+    has_device_answer_ |= response.device_probe_size() > 0;
     for (const proto::VtepProbeReply& reply : response.probe_replies()) {
       const auto entry = macs_by_vtep_.find(reply.vtep_address());
       if (entry != macs_by_vtep_.end()) entry->second.insert(to_mac_address(reply.source_mac()));
     }
     for (const proto::NetworkDrops& drops : response.network_drops()) {
       network_drop_counts_[drops.reason()] += drops.packet_count();
+      has_vtep_packets_ |= macs_by_vtep_.contains(drops.source_address());
       if (drops.reason() == "no_route" && drops.age_milliseconds() < max_drop_age_milliseconds)
         has_unrouted_packets_ = true;
       const auto has_source = [&](const proto::VxlanRoute& route) {
@@ -126,14 +128,22 @@ class Diagnosis {
   [[nodiscard]] Finding check_device() const {
     const Json log = list_tunnel_events(context_, tunnel_.index());
     if (log.at("state") == "up") {
+      // Some working devices answer no probe, so silence is no proof of a failure.
+      const bool is_sending = totals_.inbound_packets() > 0 &&
+                              has_current_traffic(totals_, state_.tunnels.get_entries().size(),
+                                                  context_.loop.get_wall_time());
+      if (!has_device_answer_ && !is_sending) {
+        return {"unknown",
+                "It has a child SA, but the device answers no probe and sends no packet. Check "
+                "that it runs and reaches gateway_address."};
+      }
       return {"ok", fmt::format("It has a child SA, has sent {} packets and was sent {}.",
                                 totals_.inbound_packets(), totals_.outbound_packets())};
     }
     if (log.at("state") != "down") return {"unknown", "The tunnel needs a node first."};
-    const Json& cause = log.at("events").empty() ? log : log.at("events").back();
+    const Json& cause = log.at("events").empty() ? log : select_failure_cause(log.at("events"));
     std::string detail = "The tunnel is down.";
-    if (cause.contains("message"))
-      detail += fmt::format(" Last event: {}.", cause.value("message", ""));
+    if (cause.contains("message")) detail += fmt::format(" Event: {}.", cause.value("message", ""));
     if (cause.at("advice").is_string()) detail += " " + cause.value("advice", "");
     return {"failed", detail};
   }
@@ -155,13 +165,27 @@ class Diagnosis {
       return {"ok", fmt::format("{0} of {0} probed VTEPs answered.", macs_by_vtep_.size())};
     }
     // Some VTEPs answer neither probe, so silence is a failure only with further evidence.
-    const bool is_one_way = totals_.inbound_packets() > 0 && totals_.outbound_packets() == 0;
+    const bool is_one_way = totals_.inbound_packets() > 0 &&
+                            silent_vteps.size() == macs_by_vtep_.size() && !has_network_sent();
     return {
         is_one_way ? "failed" : "unknown",
         fmt::format("No answer from {}{}. Check the route's vtep, and that the VTEP has VNI {} "
                     "and sends to the network's vxlan_address.",
                     fmt::join(silent_vteps, ", "),
                     is_one_way ? ", and no packet has returned to the device" : "", tunnel_.vni())};
+  }
+
+  // Whether any packet has ever arrived from a VTEP of the network.
+  [[nodiscard]] bool has_network_sent() const {
+    const auto& indexes = state_.get_tunnels_by_name();
+    return has_vtep_packets_ ||
+           std::any_of(indexes.lower_bound({tunnel_.tenant(), ""}),
+                       indexes.lower_bound({tunnel_.tenant() + '\0', ""}), [&](const auto& entry) {
+                         const proto::TunnelRecord& tunnel =
+                             *state_.tunnels.find_record(entry.second);
+                         return tunnel.vni() == tunnel_.vni() &&
+                                get_traffic_totals(state_, tunnel).outbound_packets() > 0;
+                       });
   }
 
   [[nodiscard]] Finding check_router_macs() const {
@@ -196,6 +220,8 @@ class Diagnosis {
   std::map<std::string, std::set<MacAddress>> macs_by_vtep_;  // By the address of each probed one.
   std::map<std::string, std::uint64_t> network_drop_counts_;
   bool has_unrouted_packets_ = false;
+  bool has_device_answer_ = false;
+  bool has_vtep_packets_ = false;  // Among the network's drops.
   std::optional<IpAddress> unknown_vtep_;
 };
 

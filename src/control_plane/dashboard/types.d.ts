@@ -125,8 +125,9 @@ interface View {
   element: HTMLElement;
   refreshIntervalMs: number;
   refreshData(signal: AbortSignal): Promise<void>;
-  // Replaces each claim about the present state, after a refresh has failed.
-  markOutdated?(): void;
+  // Replaces each claim about the present state, after a refresh has failed or, with hasResponse,
+  // has returned stale data.
+  markOutdated?(hasResponse: boolean): void;
 }
 
 interface ViewContext {

@@ -200,6 +200,10 @@ Negotiated<void> check_child_refusal(const EspPolicy& policy, const ChildOffer& 
                                      const Payloads& response) {
   const Notify* error = response.find_error();
   if (error == nullptr) return check_single_suite(response);
+  if (error->type == NotifyType::ts_unacceptable) {
+    return make_failure(error->type, "the peer refused a child with {}",
+                        offer.selectors.to_string());
+  }
   return make_failure(
       error->type, "the peer refused a child with {} and {}",
       format_proposals(make_child_proposals(policy, offer.inbound_spi, offered_group)),

@@ -36,13 +36,16 @@ function showProblem(text) {
   if (getElement("problem").textContent !== text) getElement("problem").textContent = text;
 }
 
-/** @param {string} cause */
-function markOutdated(cause) {
+/**
+ * @param {string} cause
+ * @param {boolean} hasResponse Whether the view shows a response that the controller has just sent.
+ */
+function markOutdated(cause, hasResponse = false) {
   const age = lastRefreshTimeMs ? `Last updated at ${formatTime(lastRefreshTimeMs)}. ` : "";
   showProblem(age + cause);
   if (!view) return;
   view.element.classList.add("outdated");
-  if (view.markOutdated) view.markOutdated();
+  if (view.markOutdated) view.markOutdated(hasResponse);
 }
 
 /** @param {unknown} error */
@@ -72,7 +75,7 @@ async function refreshView() {
     await refreshData(signal);
     element.hidden = false;
     if (isStale) {
-      markOutdated(STALE_MESSAGE);
+      markOutdated(STALE_MESSAGE, true);
     } else {
       lastRefreshTimeMs = Date.now();
       element.classList.remove("outdated");
@@ -143,8 +146,10 @@ function scheduleSignIn() {
 
 async function signIn() {
   clearTimeout(signInTimer);
+  const controller = new AbortController();
+  setTimeout(() => controller.abort(), RESPONSE_TIMEOUT_MS);
   try {
-    setIdentity(hasToken() ? await fetchJson("identity") : null);
+    setIdentity(hasToken() ? await fetchJson("identity", controller.signal) : null);
   } catch (error) {
     if (getElement("sign-in").hidden) setIdentity(null);
     handleError(error);

@@ -15,7 +15,8 @@ const DEMAND_SERIES = [
   {label: "Measured", className: "series-primary"},
 ];
 
-const UNKNOWN_READINESS = {label: "Cluster", value: "Unknown", detail: "No current data"};
+const NO_DATA_TEXT = "No current data";
+const UNKNOWN_READINESS = {label: "Cluster", value: "Unknown", detail: NO_DATA_TEXT};
 
 /**
  * Only active nodes are capacity: the tunnels of the others are leaving them.
@@ -56,8 +57,9 @@ function describeReadiness(cluster, pool, frontends) {
     formatQuantity(cluster.frontends.length, "front end");
   if (cluster.is_ready) return {value: "Ready", className: "good", detail: members};
   const detail = cluster.unready_reasons.join("; ");
-  const canForward = frontends.some((frontend) => frontend.state === "active") &&
-    pool.nodes.some((node) => ["active", "draining"].includes(node.state));
+  // Only this controller misses an unresponsive member, as while it reconnects after a pause.
+  const canForward = frontends.some(({state}) => ["active", "unresponsive"].includes(state)) &&
+    pool.nodes.some(({state}) => ["active", "draining", "unresponsive"].includes(state));
   return canForward ?
     {value: "Degraded", className: "warning", detail} : {value: "Down", className: "error", detail};
 }
@@ -137,8 +139,8 @@ export function createPoolView({requestRefresh}) {
   const rangeSelect = createSelect("Time range",
     {"10m": "10 minutes", "1h": "1 hour", "1d": "1 day", "7d": "7 days"}, requestRefresh);
   const transferList = createElement("ol",
-    {"class": "entries transfers", "tabindex": 0, "data-empty": "No tunnel has moved yet."});
-  const groupList = createElement("ol", {"class": "entries", "data-empty": "No front end runs."});
+    {"class": "entries transfers", "tabindex": 0, "data-empty": NO_DATA_TEXT});
+  const groupList = createElement("ol", {"class": "entries", "data-empty": NO_DATA_TEXT});
   const element = createElement("div", {class: "stack"},
     createElement("h1", {class: "visually-hidden"}, "Pool"),
     statistics,
@@ -164,6 +166,8 @@ export function createPoolView({requestRefresh}) {
       fetchJson("pool/transfers", signal),
       fetchJson("frontends", signal),
     ]);
+    groupList.dataset.empty = "No front end runs.";
+    transferList.dataset.empty = "No tunnel has moved yet.";
     updateChildren(groupList, describeGroups(frontends.items), ([name, detail]) => createElement(
       "li", {}, createElement("strong", {}, name), createElement("p", {}, detail)));
     figures = listStatistics(cluster, pool, frontends.items);
@@ -181,7 +185,10 @@ export function createPoolView({requestRefresh}) {
     isFirstRefresh = false;
   }
 
-  function markOutdated() {
+  /** @param {boolean} hasResponse */
+  function markOutdated(hasResponse) {
+    // A controller without the store still knows why the cluster is not ready.
+    if (hasResponse) return;
     updateChildren(statistics, [UNKNOWN_READINESS, ...figures.slice(1)], createStatistic);
   }
 

@@ -86,6 +86,8 @@ function describePage({items, offset, total_count: totalCount}) {
  */
 export function createSearchView(context) {
   const {identity, query} = context;
+  // An operator may have sent the address, but a tenant sees no nodes.
+  if (identity.tenant !== null) query.delete("node");
   const columns = COLUMNS.filter(({heading}) => heading !== "Node" || identity.tenant === null);
   const headings = columns.map(
     ({heading, className = ""}) => createElement("th", {scope: "col", class: className}, heading));
