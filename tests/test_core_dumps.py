@@ -6,7 +6,10 @@ import signal
 import subprocess
 from pathlib import Path
 
-from harness.cluster import IPSECGW, Cluster
+import pytest
+
+from harness.cluster import IPSECGW, Cluster, manage_cluster
+from harness.process import wait_until
 
 
 def test_every_role_and_etcd_refuse_a_piped_dump(cluster: Cluster) -> None:
@@ -31,3 +34,11 @@ def test_command_dumps_no_core_without_a_limit(cluster: Cluster, tmp_path: Path)
 
     assert status is not None
     assert (status.si_code, status.si_status) == (os.CLD_KILLED, signal.SIGABRT)
+
+
+def test_crash_of_a_process_fails_the_teardown(tmp_path: Path) -> None:
+    with (pytest.raises(AssertionError, match="node-1.log has a crash"),
+          manage_cluster(tmp_path / "cluster") as cluster):
+        cluster.run_json("cluster up", nodes=1, frontends=1, controllers=1)
+        cluster.signal_process("node-1", signal.SIGSEGV)
+        wait_until(lambda: not cluster.list_processes()["node-1"]["pid"], "node-1 has ended")

@@ -13,7 +13,7 @@ from typing import Any
 
 import yaml
 
-from harness.process import BINARY_DIRECTORY, TIMEOUT_SECONDS, run_command
+from harness.process import BINARY_DIRECTORY, TIMEOUT_SECONDS, check_no_crash, run_command
 
 IPSECGW = BINARY_DIRECTORY / "ipsecgw"
 PEER_ID = "office.example"
@@ -129,7 +129,7 @@ class Cluster:
 @contextlib.contextmanager
 def manage_cluster(state_directory: Path, command_prefix: Sequence[str] = (),
                    executable: Path | str = IPSECGW) -> Iterator[Cluster]:
-    """Yield a cluster that is not started yet. On exit, stop it and keep its logs."""
+    """Yield a cluster that is not started yet. On exit, stop it, and check and keep its logs."""
     cluster = Cluster(state_directory, command_prefix, executable)
     try:
         yield cluster
@@ -137,6 +137,8 @@ def manage_cluster(state_directory: Path, command_prefix: Sequence[str] = (),
         cluster.run_json("cluster down")
         shutil.rmtree(state_directory / "data", ignore_errors=True)  # etcd preallocates 400 MB.
         print(f"cluster logs: {state_directory / 'logs'}", file=sys.stderr)
+        for path in state_directory.glob("logs/*.log"):
+            check_no_crash(path.name, path.read_bytes())
 
 
 def make_network_options(**overrides: object) -> dict[str, object]:

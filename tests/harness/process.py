@@ -1,6 +1,7 @@
 """Child processes, and waiting for conditions."""
 
 import contextlib
+import os
 import subprocess
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -28,6 +29,12 @@ def run_command(command: Sequence[object], check: bool = True,
     return result
 
 
+def check_no_crash(log_name: str, log: bytes) -> None:
+    """A failover hides the crash of a process from every other assertion."""
+    preceding_text, marker, _ = log.partition(b"ipsecgw crashed with SIG")
+    assert not marker, f"{log_name} has a crash after:\n{preceding_text[-2000:].decode('latin-1')}"
+
+
 @contextlib.contextmanager
 def run_in_background(command: Sequence[object], log_path: Path,
                       stdin: int = subprocess.DEVNULL) -> Iterator[subprocess.Popen[bytes]]:
@@ -35,14 +42,16 @@ def run_in_background(command: Sequence[object], log_path: Path,
 
     It has its own session, and so must not have the prefix IN_NEW_SESSION, which would fork.
     """
-    with log_path.open("wb") as log:
+    with log_path.open("w+b") as log:
         process = subprocess.Popen([str(argument) for argument in command],
                                    stdin=stdin, stdout=log, stderr=log, start_new_session=True)
-    try:
-        yield process
-    finally:
-        process.kill()
-        process.wait()
+        try:
+            yield process
+        finally:
+            process.kill()
+            process.wait()
+            size = os.fstat(log.fileno()).st_size
+            check_no_crash(log_path.name, os.pread(log.fileno(), size, 0))
 
 
 def wait_until(get_value: Callable[[], Value | None], description: str,

@@ -3,11 +3,13 @@
 
 #include "management/cli/command_line.h"
 #include "management/cli/connection.h"
+#include "management/cli/crash_log.h"
 #include "shared/common/process.h"
 
 int main(int argc, char** argv) {
   using namespace ipsecgw::cli;
   // Every role holds keys, and most commands hold a token, a password or the master key.
+  install_crash_handlers();
   if (const auto status = ipsecgw::disable_core_dumps(); !status) {
     std::cerr << "error: " << status.error().message << '\n';
     return EXIT_FAILURE;
