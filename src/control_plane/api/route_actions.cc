@@ -208,7 +208,9 @@ ResourceAction make_network_routes_action() {
       {"tunnels", text, "The tunnels that share its flows", FieldFlag::list},
       {"as_path", integer, "Of one of the learned routes", FieldFlag::list | FieldFlag::nullable},
       {"med", integer, "Of the learned routes", FieldFlag::nullable},
-      {"is_withdrawn", boolean, "Whether each of its tunnels is down or has a silent device"}};
+      {"is_withdrawn", boolean,
+       "Whether each of its tunnels is down or has a silent device, and has BGP or a "
+       "route_priority"}};
   return {.name = "routes",
           .method = "GET",
           .summary = "Show the route that is in use for each prefix",

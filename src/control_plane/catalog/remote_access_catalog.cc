@@ -209,9 +209,10 @@ Expected<RemoteAccessCatalog::Access> RemoteAccessCatalog::find_radius_access(
                       "the endpoint was replaced or lost its radius_servers during the sign-in");
   }
   const QualifiedName name{request.tenant(), request.session().user()};
-  if (const auto namesake = find_user(name); namesake && (*namesake)->record.is_revoked()) {
+  if (const User* namesake = find_local_namesake(name);
+      namesake != nullptr && namesake->record.is_revoked()) {
     return make_field_error(ErrorCode::failed_precondition, is_revoked_field,
-                            "user '{}' is revoked", name.name);
+                            "user '{}' is revoked", namesake->record.name());
   }
   RETURN_IF_ERROR(check_group_access(endpoint, request.session().groups()));
   const std::uint32_t limit = request.radius_session_limit();
@@ -223,6 +224,14 @@ Expected<RemoteAccessCatalog::Access> RemoteAccessCatalog::find_radius_access(
       access.sessions.push_back(&catalog_.get_tunnel({name.tenant, session}));
   }
   return access;
+}
+
+// A server may strip any realm, so a name with a realm can stand for the user without it.
+const RemoteAccessCatalog::User* RemoteAccessCatalog::find_local_namesake(
+    const QualifiedName& radius_user) const {
+  const auto& [tenant, name] = radius_user;
+  return find_user(radius_user)
+      .value_or(find_user({tenant, name.substr(0, name.rfind('@'))}).value_or(nullptr));
 }
 
 const RemoteAccessCatalog::Sessions& RemoteAccessCatalog::get_radius_sessions(
@@ -387,8 +396,16 @@ Expected<Change> RemoteAccessCatalog::store_user(const proto::UserRecord& user) 
   }
   load_user(user);
   if (user.is_revoked()) {
-    close_sessions(user.tenant(), get_radius_sessions({user.tenant(), user.name()}),
-                   [](const auto& /*session*/) { return true; });
+    Sessions sessions = get_radius_sessions({user.tenant(), user.name()});
+    const auto end = radius_sessions_.lower_bound({user.tenant(), user.name() + char{'@' + 1}});
+    for (auto entry = radius_sessions_.lower_bound({user.tenant(), user.name() + '@'});
+         entry != end; ++entry) {
+      sessions.insert(entry->second.begin(), entry->second.end());
+    }
+    close_sessions(user.tenant(), sessions, [&](const proto::TunnelRecord& session) {
+      const User* namesake = find_local_namesake({user.tenant(), session.remote_session().user()});
+      return namesake != nullptr && namesake->record.name() == user.name();
+    });
   }
   Change change;
   state_.users.add_put(change.transaction, {user.tenant(), user.name()}, user);

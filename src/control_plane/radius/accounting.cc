@@ -80,7 +80,13 @@ void Accounting::send_status(const proto::TunnelRecord& session, Status status) 
       *endpoint, Code::accounting_request,
       mix_bits(session.uid() +
                (status == Status::update ? unix_seconds : static_cast<std::uint32_t>(status))));
-  request.is_sender = [this, index = session.index()] { return holds_shard(context_, index); };
+  // A later holder of the shard may have started after this change, and so lack the request.
+  const auto get_holder = [this, shard_index = get_shard_index(session.index())] {
+    return context_.state.shard_holders.get_holder(shard_index);
+  };
+  request.is_sender = [this, get_holder, first_holder = get_holder(), index = session.index()] {
+    return holds_shard(context_, index) || get_holder() != first_holder;
+  };
   Packet& packet = request.packet;
   packet.add_integer(AttributeType::acct_status_type, static_cast<std::uint32_t>(status));
   packet.add_text(AttributeType::acct_session_id, session.name());

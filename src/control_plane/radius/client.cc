@@ -52,6 +52,7 @@ void Client::handle_response(const ServiceChannel::Input& input) {
   const Bytes& payload = input.datagram.payload;
   if (payload.size() < 2 || match_response(input)) return;
   if (Code{payload[0]} == Code::access_accept) unclaimed_replies_.add_reply(input);
+  if (Code{payload[0]} == Code::accounting_response) early_accounting_replies_.add_reply(input);
 }
 
 bool Client::match_response(const ServiceChannel::Input& input) {
@@ -130,6 +131,14 @@ void Client::advance_request(Key key) {
       if (match_response({*endpoint, std::move(reply)}) && !requests_.contains(key)) return;
     }
   }
+  if (pending.account.second == Budget::standby && pending.interval == min_interval &&
+      std::ranges::any_of(early_accounting_replies_.list_replies(*endpoint, request.source_port),
+                          [&](const UdpDatagram& reply) {
+                            return reply.payload[1] == request.packet.identifier;
+                          })) {
+    remove_request(key);
+    return;
+  }
   if (!request.is_sender || request.is_sender()) {
     if (const Expected<void> status = send_request(*endpoint, pending); !status) {
       return remove_request(key)(make_unexpected(status.error()));
@@ -191,9 +200,7 @@ void Client::mark_silent_server(const proto::RemoteEndpointRecord& endpoint,
 
 Duration Client::get_timeout(const proto::RemoteEndpointRecord& endpoint,
                              const PendingRequest& pending) {
-  if (pending.is_accounting()) {
-    return pending.transmission_count == 0 ? standby_timeout : accounting_timeout;
-  }
+  if (pending.is_accounting()) return accounting_timeout;
   if (pending.request.server) return get_radius_timeout(endpoint);
   return std::max<Duration>(
       min_first_request_timeout,

@@ -49,8 +49,6 @@ class Client {
   static constexpr Duration max_conversation_interval = 3s;
   static constexpr Duration max_accounting_interval = 30s;
   static constexpr Duration accounting_timeout = 5min;
-  // Of an Accounting-Request that this controller has not had to send.
-  static constexpr Duration standby_timeout = 1min;
   // For this long, a server that has missed a first request is tried after the others.
   static constexpr Duration silent_server_hold_time = 1min;
 
@@ -113,6 +111,8 @@ class Client {
   std::map<std::pair<std::string, Budget>, std::size_t> request_counts_;  // None is zero.
   std::set<std::pair<std::uint64_t, Endpoint>> silent_servers_;  // With the endpoint's uid.
   UnclaimedReplies unclaimed_replies_{context_.loop};
+  // Those that arrived before this controller had seen the session's change.
+  UnclaimedReplies early_accounting_replies_{context_.loop};
   CallbackScope scope_;
 };
 

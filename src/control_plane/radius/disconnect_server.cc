@@ -64,7 +64,7 @@ void DisconnectServer::handle_request(const ServiceChannel::Input& input) {
                          fmt::format("a request of {} was discarded because {}",
                                      datagram.source.address.to_string(), request.error().message));
   }
-  if (const auto entry = deletions_.find({endpoint.uid(), request->authenticator});
+  if (const auto entry = deletions_.find({endpoint.uid(), datagram.source, request->authenticator});
       entry != deletions_.end()) {
     if (entry->second.pending_count != 0) return;
     return send_response(endpoint, datagram.source, *request, entry->second.cause);
@@ -125,7 +125,7 @@ Expected<DisconnectServer::Sessions, DisconnectServer::ErrorCause> DisconnectSer
 
 void DisconnectServer::delete_sessions(const ServiceChannel::Input& input, const Packet& request,
                                        const Sessions& sessions) {
-  const RequestKey key{input.endpoint.uid(), request.authenticator};
+  const RequestKey key{input.endpoint.uid(), input.datagram.source, request.authenticator};
   deletions_[key].pending_count = sessions.size();
   const auto handle_outcome = [this, key, request, endpoint = input.endpoint,
                                server = input.datagram.source](const Expected<void>& outcome) {

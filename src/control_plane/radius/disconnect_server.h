@@ -30,7 +30,9 @@ class DisconnectServer {
     resources_unavailable = 506,
   };
   using Sessions = std::vector<const proto::TunnelRecord*>;
-  using RequestKey = std::pair<std::uint64_t, Authenticator>;  // With the endpoint's uid.
+  // The endpoint's uid and the request's source. A request without an Event-Timestamp can equal an
+  // earlier one, and only its source port then shows that it is new (RFC 5176, section 2.3).
+  using RequestKey = std::tuple<std::uint64_t, Endpoint, Authenticator>;
 
   // It stays for retransmissions, which would otherwise find no session, or a newer one.
   struct Deletion {

@@ -1,4 +1,4 @@
-// Keeps the Access-Accepts of other controllers' requests for a while.
+// Keeps the replies to other controllers' requests for a while.
 #pragma once
 
 #include <deque>

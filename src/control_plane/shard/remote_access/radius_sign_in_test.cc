@@ -130,10 +130,11 @@ struct RadiusTest : testing::Test, RemoteAccessCluster {
   }
 
   // Returns the code of the response and its Error-Cause, or zeros.
-  std::pair<int, std::uint32_t> send_disconnect(FakeRadiusServer& sender, radius::Packet request) {
+  std::pair<int, std::uint32_t> send_disconnect(FakeRadiusServer& sender, radius::Packet request,
+                                                std::uint16_t source_port = 5000) {
     request.code = radius::Code::disconnect_request;
     sender.requests.clear();
-    sender.send_datagram({{server_address, 5000},
+    sender.send_datagram({{server_address, source_port},
                           {service_address, radius::disconnect_port},
                           radius::encode_request(request, as_byte_span(sender.secret)).value()});
     loop.run_for(10ms);
@@ -324,6 +325,23 @@ TEST_F(RadiusTest, NextHolderOfTheShardSendsOnlyUnansweredAccounting) {
   EXPECT_THAT(list_accounting_statuses(), ElementsAre(1, 2, 2));
 }
 
+TEST_F(RadiusTest, UnansweredStopOutlivesALateRestartOfItsSender) {
+  put_session();
+  loop.run_for(1s);
+  server.silent_addresses = {server_address};
+  put_session(/*is_deleted=*/true);
+  loop.run_for(2min);
+  controllers[0].reset();
+  ingress_controller = add_controller();
+  grant_shards(ingress_controller);
+  server.silent_addresses.clear();
+  server.requests.clear();
+
+  loop.run_for(3min);
+
+  EXPECT_THAT(list_accounting_statuses(), ElementsAre(2));
+}
+
 TEST_F(RadiusTest, RemovedServerGetsEachStopAndCanDisconnectNothing) {
   proto::NetworkRecord network = *state.networks.find_record(vni);
   network.set_service_address(to_proto(service_address));
@@ -376,6 +394,18 @@ TEST_F(RadiusTest, DisconnectEndsOnlyTheSessionThatMatchesEveryAttribute) {
   EXPECT_EQ(send_disconnect(server, request), std::pair(41, 0U));
   ASSERT_THAT(admin_requests, SizeIs(1));
   EXPECT_EQ(admin_requests[0].delete_tunnel().name(), "session-1");
+}
+
+TEST_F(RadiusTest, EqualDisconnectFromAnotherPortIsANewRequest) {
+  put_session();
+  loop.run_for(1s);
+  radius::Packet request;
+  request.add_text(AttributeType::user_name, "alice");
+
+  EXPECT_EQ(send_disconnect(server, request, /*source_port=*/5000), std::pair(41, 0U));
+  EXPECT_EQ(send_disconnect(server, request, /*source_port=*/5001), std::pair(41, 0U));
+
+  EXPECT_THAT(admin_requests, SizeIs(2));
 }
 
 }  // namespace
