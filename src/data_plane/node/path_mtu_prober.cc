@@ -46,20 +46,24 @@ OutputHeader make_probe_header(const HostedTunnel& tunnel, const InstalledSa& sa
 
 void PathMtuProber::scan_tunnel(HostedTunnel& tunnel) {
   MtuProbeState& state = tunnel.mtu_probe;
-  const bool has_sent_large_packet = tunnel.peer.take_large_packet_flag();
+  // A lowered limit can forbid every large packet.
+  const bool needs_round =
+      tunnel.peer.take_large_packet_flag() || tunnel.path_mtu.probed_value != 0;
   state.scan_count = std::min(state.scan_count + 1, MtuProbeState::max_interval_scan_count);
   const bool needs_search = state.scan_count == 1 && state.answered_size < state.max_size;
-  if (!(has_sent_large_packet || needs_search) || !tunnel.is_forwarding()) return;
+  state.has_result |= state.max_size != 0 && state.scan_count > 1;
+  if (!(needs_round || needs_search) || !tunnel.is_forwarding()) return;
   const InstalledSa* sa = find_probed_sa(tunnel);
   if (sa == nullptr || !tunnel.egress.select_frontend()) return;
   const OutputHeader header = make_probe_header(tunnel, *sa);
-  if (header.destination.port == 0) return;
-
   const IpAddress& address = header.destination.address;
   const std::uint16_t max_size = get_max_probe_size(tunnel, *sa);
   const bool is_new_path = address != state.device_address;
   if (is_new_path) tunnel.path_mtu.probed_value = 0;
-  if (max_size <= get_min_mtu(address.get_family())) return;
+  if (header.destination.port == 0 || max_size <= get_min_mtu(address.get_family())) {
+    state.has_result = true;
+    return;
+  }
   if (is_new_path || max_size > state.max_size) {
     state.interval_scan_count = 0;
   } else if (needs_search) {
@@ -78,7 +82,8 @@ void PathMtuProber::scan_tunnel(HostedTunnel& tunnel) {
            .max_size = max_size,
            .interval_scan_count = std::clamp(probe_backoff_factor * state.interval_scan_count,
                                              MtuProbeState::min_interval_scan_count,
-                                             MtuProbeState::max_interval_scan_count)};
+                                             MtuProbeState::max_interval_scan_count),
+           .has_result = state.has_result && !is_new_path};
   for (int count = 0; count < first_probe_count; ++count) send_probe(tunnel, header, max_size);
 }
 
@@ -90,6 +95,7 @@ void PathMtuProber::handle_reply(HostedTunnel& tunnel, const WorkerProbeId& id) 
     return;
   }
   state.answered_size = id.size;
+  state.has_result = true;
   const std::uint16_t value = id.size == state.max_size ? 0 : id.size;
   const std::uint16_t previous_value = std::exchange(tunnel.path_mtu.probed_value, value);
   if (value == 0) {

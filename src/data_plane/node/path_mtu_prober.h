@@ -20,12 +20,14 @@ struct MtuProbeState {
   std::uint16_t answered_size = 0;  // The largest.
   std::uint32_t scan_count = 0;     // Since its start.
   std::uint32_t interval_scan_count = 0;
+
+  bool has_result = false;  // A round to device_address has had a reply, or has ended without one.
 };
 
-// A round starts only while a tunnel sends large packets with DF. It first probes the size of the
-// tunnel's largest packet, and in the next scan smaller sizes if that had no reply. The largest
-// size with a reply limits the tunnel's packets until a later round has a reply. It needs no
-// controller. See journal/path-mtu-probes.md.
+// Rounds run while a tunnel sends large packets, opens TCP connections, or has a lowered limit. A
+// round first probes the size of the tunnel's largest packet, and in the next scan smaller sizes if
+// that had no reply. The largest size with a reply limits the tunnel's packets until a later round
+// has a reply. It needs no controller. See journal/path-mtu-probes.md.
 class PathMtuProber {
  public:
   // Every IPv4 path carries an ESP packet of this size in UDP.

@@ -17,15 +17,15 @@ inline constexpr Duration redundant_peer_silence_timeout = 2s;
 // Whether one tunnel's peer has fallen silent. Time is counted in status scans.
 class PeerMonitor {
  public:
-  // is_large: it has DF, and some path is too small for it.
+  // is_large: some path is too small for it.
   void record_sent_packet(bool is_large) {
     has_sent_ = true;
-    has_sent_large_packet_ |= is_large;
+    has_large_packets_ |= is_large;
   }
-  // Returns whether a large packet was sent since the previous call.
-  [[nodiscard]] bool take_large_packet_flag() {
-    return std::exchange(has_sent_large_packet_, false);
-  }
+  // The large packets that follow it may be the device's, which a small path drops unseen.
+  void record_tcp_syn() { has_large_packets_ = true; }
+  // Returns whether there was a large packet or a TCP SYN since the previous call.
+  [[nodiscard]] bool take_large_packet_flag() { return std::exchange(has_large_packets_, false); }
 
   // Since the last scan.
   [[nodiscard]] bool has_sent() const { return has_sent_; }
@@ -37,7 +37,7 @@ class PeerMonitor {
 
  private:
   bool has_sent_ = false;
-  bool has_sent_large_packet_ = false;
+  bool has_large_packets_ = false;
   int silent_scan_count_ = 0;      // Since the last received packet.
   int unanswered_scan_count_ = 0;  // Since the first sent packet after that.
 };

@@ -40,8 +40,7 @@ class EncryptionStage {
   void clamp_mss(HostedTunnel& tunnel, const InstalledSa& sa, MutableByteSpan packet,
                  const IpPacketInfo& info) const;
   void count_packet(HostedTunnel& tunnel, ByteSpan packet, std::size_t esp_size) const {
-    tunnel.peer.record_sent_packet(!allows_outer_fragmentation(packet) &&
-                                   esp_size > PathMtuProber::max_safe_esp_size);
+    tunnel.peer.record_sent_packet(esp_size > PathMtuProber::max_safe_esp_size);
     context_.counters.outbound.count_packet(packet.size());
     tunnel.traffic.outbound.count_packet(packet.size());
   }

@@ -36,11 +36,15 @@ void PathMtuTable::add_report(const PathMtuReport& report) {
 
 std::size_t PathMtuTable::get_tcp_mtu(HostedTunnel& tunnel, const InstalledSa& sa,
                                       const IpAddress& host) const {
+  tunnel.peer.record_tcp_syn();
   const std::size_t mtu = std::min(get_outbound_mtu(tunnel, sa), get_inbound_mtu(tunnel, host));
   // Any other value states what the path carries.
   const std::uint16_t limit = tunnel.settings.mtus.outbound;
   if (limit != default_tunnel_mtu && limit != TunnelMtus::unlimited) return mtu;
-  return std::min({mtu, segmented_packet_size, get_inner_mtu(sa, ethernet_mtu)});
+  // A connection keeps its MSS, and would stall for good if the probes then found a smaller path.
+  constexpr std::size_t unprobed_path_mtu = 1280;
+  const std::size_t path_mtu = tunnel.mtu_probe.has_result ? ethernet_mtu : unprobed_path_mtu;
+  return std::min({mtu, segmented_packet_size, get_inner_mtu(sa, path_mtu)});
 }
 
 std::size_t PathMtuTable::get_inner_mtu(const InstalledSa& sa, std::size_t path_mtu) {
