@@ -253,6 +253,21 @@ TEST_F(RemoteAccessTest, NetworkHasTheServiceAddressWhileItsEndpointHasAServer) 
   EXPECT_THAT(get_network()->service_peers(), IsEmpty());
 }
 
+TEST_F(RemoteAccessTest, RevokedUserBlocksTheRadiusUserWithAnyRealm) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
+  ASSERT_EQ(set_radius_server(true), "ok");
+  for (const char* name : {"alice@example.com", "alice2@example.com"}) {
+    ASSERT_EQ(get_outcome(make_radius_sign_in(name)), "ok");
+  }
+  ASSERT_EQ(create_user("alice"), "ok");
+
+  ASSERT_EQ(set_user_field("is_revoked", [](auto& user) { user.set_is_revoked(true); }), "ok");
+
+  EXPECT_THAT(list_leases(), ElementsAre(Key("s2")));
+  EXPECT_THAT(get_outcome(make_radius_sign_in("alice@example.com")),
+              HasSubstr("user 'alice' is revoked"));
+}
+
 TEST_F(RemoteAccessTest, RetainedServiceAddressEndsOnceAClientCouldLeaseIt) {
   ASSERT_EQ(create_endpoint({"10.9.1.0/24"}), "ok");
   ASSERT_EQ(set_radius_server(true), "ok");
