@@ -51,16 +51,16 @@ void LedgerMonitor::record_command(const proto::AcquireCommand& command) {
 
 void LedgerMonitor::record_sa(const proto::ChildSaParameters& parameters, const WorkerId& worker) {
   const SaId sa_id = parameters.sa_id();
-  if (!records_->sas.contains(sa_id)) {
-    records_->sas.emplace(sa_id, Sa{esp::Transform::create_inbound(parameters)});
-    records_->sas_by_inbound_spi.emplace(parameters.inbound_spi(), sa_id);
+  records_->sas[sa_id].workers.insert(worker);
+  if (const std::pair key(parameters.inbound_spi(), sa_id);
+      !records_->inbound_transforms.contains(key)) {
+    records_->inbound_transforms.emplace(key, esp::Transform::create_inbound(parameters));
     records_->sas_by_outbound_spi.emplace(parameters.outbound_spi(), sa_id);
     auto& packets = records_->undecrypted_packets;
     for (auto [packet, end] = packets.equal_range(parameters.inbound_spi()); packet != end;) {
       packet = record_inbound_packet(packet->second) ? packets.erase(packet) : std::next(packet);
     }
   }
-  records_->sas.at(sa_id).workers.insert(worker);
 }
 
 void LedgerMonitor::record_node_datagram(const ReceivedDatagram& datagram) {
@@ -179,16 +179,17 @@ bool LedgerMonitor::record_inbound_packet(ByteSpan packet) {
   const esp::Header header = *esp::parse_header(packet);
   const std::uint64_t number = header.low_sequence_number;
   Bytes output(packet.size());
-  for (auto [entry, end] = records_->sas_by_inbound_spi.equal_range(header.spi); entry != end;
-       ++entry) {
-    Sa& sa = records_->sas.at(entry->second);
-    const auto inner_packet = sa.inbound_transform.decrypt_packet(number, packet, output);
+  const auto& transforms = records_->inbound_transforms;
+  for (auto entry = transforms.lower_bound({header.spi, 0});
+       entry != transforms.end() && entry->first.first == header.spi; ++entry) {
+    const SaId sa_id = entry->first.second;
+    Sa& sa = records_->sas.at(sa_id);
+    const auto inner_packet = entry->second.decrypt_packet(number, packet, output);
     if (!inner_packet && !esp::is_authentic(inner_packet.error())) continue;
     sa.highest_sent_number = std::max(sa.highest_sent_number, number);
     if (inner_packet) {
       records_->packets_by_payload_hash.emplace(
-          hash_ip_payload(inner_packet->bytes, inner_packet->info),
-          InboundPacket{entry->second, number});
+          hash_ip_payload(inner_packet->bytes, inner_packet->info), InboundPacket{sa_id, number});
     }
     return true;
   }

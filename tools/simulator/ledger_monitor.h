@@ -27,7 +27,6 @@ class LedgerMonitor {
   using WitnessIds = std::set<IncarnationId>;
 
   struct Sa {
-    esp::Transform inbound_transform;
     std::set<WorkerId> workers;  // Those that have been sent its keys.
     std::uint64_t highest_sent_number = 0;
     std::uint64_t replicated_mark = 0;
@@ -50,7 +49,8 @@ class LedgerMonitor {
   };
   struct Records {
     std::map<SaId, Sa> sas;
-    std::multimap<Spi, SaId> sas_by_inbound_spi;
+    // An IKE_AUTH request that is handled twice yields one SA with two inbound SPIs.
+    std::map<std::pair<Spi, SaId>, esp::Transform> inbound_transforms;
     std::multimap<Spi, SaId> sas_by_outbound_spi;
     std::set<TenureId> tenures{0};
     std::map<WorkerId, WorkerLedger> ledgers;

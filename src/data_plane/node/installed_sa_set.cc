@@ -14,8 +14,12 @@ std::vector<InstalledSaSet::Child> InstalledSaSet::replace_sas(const proto::SaSe
   auto previous_children = std::exchange(children_, {});
   for (const proto::ChildSa& child_sa : sa_set.child_sas()) {
     cipher_ = child_sa.parameters().cipher();
+    // An IKE_AUTH request that is handled again yields the same keys with another inbound SPI. Keys
+    // that have counters must keep them.
     auto* const installed = std::ranges::find_if(previous_children, [&](const Child& child) {
-      return child.sa != nullptr && child.sa->get_id() == child_sa.parameters().sa_id();
+      return child.sa != nullptr && child.sa->get_id() == child_sa.parameters().sa_id() &&
+             (child.inbound_spi == child_sa.parameters().inbound_spi() ||
+              child.sa->is_registered());
     });
     if (installed == previous_children.end()) {
       children_.push_back(

@@ -128,6 +128,21 @@ TEST_P(NewSaTest, NumberOfWaitingOutboundPacketIsNotUsedAgainAfterAFailover) {
   EXPECT_GT(packets[2].number, packets[1].number);
 }
 
+TEST_F(SessionCommitTest, SaHasTheSpiOfTheSelectedRecordAndNotOfAnEarlierCandidate) {
+  proto::SaSet loser = make_proposal(first_set_, 60, 2);
+  loser.mutable_child_sas(1)->mutable_parameters()->set_inbound_spi(
+      make_test_sa(3).parameters().inbound_spi());
+  const proto::SaSet winner = make_proposal(first_set_, 50, 2);
+  send_sa_set(winner);
+
+  start_failover(loser);
+  send_sa_set(winner);
+  wait_for_phase(proto::TUNNEL_PHASE_ACTIVE);
+
+  send_inbound(1, /*sa_id=*/2);
+  EXPECT_THAT(collect_delivered_ids(), ElementsAre(1));
+}
+
 TEST_F(SessionCommitTest, DiscardedTenurePassesNothingOn) {
   send_discard(get_worker(0), command.epoch() + 1);
   loop.run_for(5ms);
