@@ -44,5 +44,5 @@ A child's keys become fresh in the follow-up, so that step sets its origin.
 
 ## What `required` covers
 
-Each IKE SA, and so each IKE rekey. It does not cover children: their keys derive from SK_d, and laptops often have no PFS. The gateway offers ML-KEM in a rekey only to a peer that has
-already used it or must, so an older device sees the new transform types in one message only, the gateway's IKE_SA_INIT.
+Each IKE SA, and so each IKE rekey. It does not cover children: their keys derive from SK_d, and laptops often have no PFS. The gateway offers ML-KEM in an IKE rekey only to a peer that has
+already used it or must. [A later entry](bugs/own-offers-lost-ml-kem.md) has the present offers.

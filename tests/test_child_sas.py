@@ -228,3 +228,15 @@ def test_openiked_keeps_its_prefix_through_requests_that_it_ignores(office: Gues
         f"tunnel events {office.tunnel}"), "the answer counts as a refusal", 60)
     office.wait_for_pings(["10.1.0.1"], CLOUD_HOSTS[:1])
     assert is_reported_missing(office.wait_for_coverage("partial"), "10.1.2.1")
+
+
+def test_gateway_connects_to_openiked_despite_its_offers_of_ml_kem(office: GuestSite) -> None:
+    office.create_tunnel("passive", "10.1.0.0/24")
+    secret = re.findall(r"secret = 0x(\w+)", office.get_device_config("strongswan"))[0]
+    device = OpenIked(office.guest, office.cluster, office.tunnel)
+    device.lifetime_seconds, device.mode = 3600, "passive"
+    device.connect_tunnel(bytes.fromhex(secret).decode())
+
+    office.update_tunnel(peer_address=GUEST_ADDRESS, default_identity="gateway_id")
+
+    office.wait_for_pings(["10.1.0.1"], CLOUD_HOSTS[:1])

@@ -125,11 +125,12 @@ class OpenIked(KernelDevice):
 
     expected_sa_patterns = [r"cbc\(aes\)", r"hmac\(sha512\)", r"replay-window 32\b"]
     lifetime_seconds = 15
+    mode = "active"
 
     def connect_tunnel(self, psk: str) -> None:
         tunnel = self._cluster.run_json(f"tunnel show {self._tunnel_name}")
         self._guest.write_file("/etc/iked.conf", (
-            f"ikev2 active esp from {tunnel['remote_prefixes'][0]} to {CLOUD_PREFIX} "
+            f"ikev2 {self.mode} esp from {tunnel['remote_prefixes'][0]} to {CLOUD_PREFIX} "
             f"peer {tunnel['gateway_address']} "
             "childsa enc aes-256 auth hmac-sha2-512 group curve25519 noesn "
             f"srcid {tunnel['peer_id']} dstid \"{tunnel['gateway_id']}\" "

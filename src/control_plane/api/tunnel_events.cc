@@ -42,6 +42,9 @@ constexpr auto advice_table = std::to_array<Advice>({
     {"ml_kem_missing",
      "Make the device offer ML-KEM-768 or ML-KEM-1024 as its one additional key exchange for IKE, "
      "or set post_quantum to preferred."},
+    {"child_requests_stopped",
+     "Make the device create its child SAs itself, or check that its PFS setting agrees with "
+     "esp_groups. `tunnel reset` makes the gateway request missing child SAs again."},
     {"tunnel_disabled", disabled_tunnel_advice},
     {"ikev1", "Set the device to IKEv2."},
     {"unexpected_certificate",

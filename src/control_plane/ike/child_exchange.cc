@@ -1,25 +1,28 @@
 // CREATE_CHILD_SA for children, with the collision rules of RFC 7296, sections 2.8.1 and 2.25.
 #include "control_plane/ike/child_negotiation.h"
+#include "control_plane/ike/child_request_losses.h"
 #include "control_plane/ike/child_requests.h"
 #include "control_plane/ike/exchanges.h"
 #include "control_plane/ike/follow_up.h"
+#include "control_plane/ike/kem_offers.h"
 #include "control_plane/ike/limits.h"
 #include "control_plane/ike/recovery.h"
+#include "control_plane/ike/reopened_children.h"
 
 namespace ipsecgw::ike {
 namespace {
 
 // rekeyed_child is null for an additional child.
 void send_child_request(Transition& transition, IkeSa& sa, ChildOffer offer,
-                        const ChildSa* rekeyed_child, DhGroup group, unsigned retry_count) {
-  CreateChildTask task{KeyShare::generate(group, transition.context.random), std::move(offer)};
+                        const ChildSa* rekeyed_child, DhGroup group, unsigned retry_count,
+                        bool is_fallback = false) {
+  CreateChildTask task{.key_share = KeyShare::generate(group, transition.context.random),
+                       .child_offer = std::move(offer),
+                       .is_fallback = is_fallback};
   sa.requested_child_origin = transition.context.child_origin;
   Payloads request;
   task.key_share.add_to_payloads(request);
-  const bool peer_has_kem = sa.keys.suite.kem != Kem::none ||
-                            (rekeyed_child != nullptr && rekeyed_child->suite.kem != Kem::none);
-  EspPolicy policy =
-      peer_has_kem ? transition.policy.esp : omit_optional_kems(transition.policy.esp);
+  EspPolicy policy = restrict_child_policy(transition, sa, task, rekeyed_child);
   // If Libreswan selects a group other than that of the key share, it answers INVALID_SYNTAX, which
   // ends the IKE SA. So a request for an additional child, whose group is unknown, offers only one.
   if (rekeyed_child == nullptr) {
@@ -33,6 +36,7 @@ void send_child_request(Transition& transition, IkeSa& sa, ChildOffer offer,
     request.notifies.push_back(
         {.type = NotifyType::rekey_sa, .esp_spi = rekeyed_child->inbound_spi});
   }
+  add_kem_proposal(transition, request.proposals);
   transition.send_encrypted_request(sa, ExchangeType::create_child_sa, request, std::move(task),
                                     retry_count);
 }
@@ -141,13 +145,14 @@ void complete_creation(Transition& transition, IkeSa& sa, const CreateChildTask&
   if (!new_child.selectors.overlaps(requested)) {
     // It keeps its keys, because the peer sends on it until the DELETE arrives.
     new_child.lifecycle.phase = SaPhase::deleting;
+    expect_reopening(transition);
     return handle_failure(transition, sa, task,
                           {{NotifyType::ts_unacceptable},
                            fmt::format("the peer answered a request for {} with {}",
                                        requested.to_string(), new_child.selectors.to_string())});
   }
   report_child(transition, EventKind::child_created, Side::local, new_child);
-  record_child_acceptance(transition);
+  record_child_acceptance(transition, new_child);
   if (requested.contains(new_child.selectors)) {
     if (get_rekey_selectors(transition.policy, new_child).is_empty())
       transition.begin_deletion(new_child, std::string(excluded_selectors_reason));
@@ -170,29 +175,48 @@ bool retry_with_requested_group(Transition& transition, IkeSa& sa, const CreateC
   const bool is_needed =
       task.rekeyed_child_id == 0 || (child != nullptr && child->lifecycle.is_established());
   if (!group || !is_needed || response.retry_count >= max_retry_count) return false;
-  send_child_request(transition, sa, task.child_offer, child, *group, response.retry_count + 1);
+  send_child_request(transition, sa, task.child_offer, child, *group, response.retry_count + 1,
+                     task.is_fallback);
   return true;
 }
 
-// Returns whether response refused the proposals for an additional child and the request was
-// repeated with the next of the policy's groups.
-bool retry_with_next_group(Transition& transition, IkeSa& sa, const CreateChildTask& task,
-                           const Response& response) {
-  const std::vector<DhGroup>& groups = transition.policy.esp.groups;
-  if (task.rekeyed_child_id != 0 || response.retry_count + 1 >= groups.size() ||
-      response.payloads.find_notify(NotifyType::no_proposal_chosen) == nullptr) {
+// Returns whether response refused the proposals and the request was repeated with others. For an
+// additional child, those have each of the policy's groups in turn. The fallback is last.
+bool retry_with_other_proposals(Transition& transition, IkeSa& sa, const CreateChildTask& task,
+                                const Response& response) {
+  const EspPolicy& policy = transition.policy.esp;
+  if (task.is_fallback || response.payloads.find_notify(NotifyType::no_proposal_chosen) == nullptr)
+    return false;
+  DhGroup group = choose_group(policy.groups, task.key_share.group);
+  const ChildSa* child = transition.state.find_child(task.rekeyed_child_id);
+  if (task.rekeyed_child_id == 0) {
+    const auto next = std::next(std::ranges::find(policy.groups, group));
+    group = next == policy.groups.end() ? policy.groups.front() : *next;
+    if (response.retry_count + 1 < policy.groups.size()) {
+      send_child_request(transition, sa, task.child_offer, nullptr, group,
+                         response.retry_count + 1);
+      return true;
+    }
+  } else if (child == nullptr || !child->lifecycle.is_established()) {
     return false;
   }
-  auto group = std::ranges::find(groups, task.key_share.group);
-  if (group == groups.end() || ++group == groups.end()) group = groups.begin();
-  send_child_request(transition, sa, task.child_offer, nullptr, *group, response.retry_count + 1);
+  if (!allows_kem(policy) || group == DhGroup::none) return false;
+  transition.state.child_requests.omits_kem_proposal = true;
+  if (child != nullptr && child->suite.kem != Kem::none) {
+    transition.report_failure(
+        Side::local, {{NotifyType::no_proposal_chosen},
+                      "the peer refused to rekey a child with " + child->suite.to_string()});
+  }
+  send_child_request(transition, sa, task.child_offer, child, group, /*retry_count=*/0,
+                     /*is_fallback=*/true);
   return true;
 }
 
 void handle_response_failure(Transition& transition, IkeSa& sa, const CreateChildTask& task,
                              const Failure& failure) {
-  if (failure.is_fatal()) return transition.reject_malformed_response(sa, failure);
-  handle_failure(transition, sa, task, failure);
+  if (!failure.is_fatal()) return handle_failure(transition, sa, task, failure);
+  record_fatal_request(transition, sa, task, /*is_peer_alive=*/true);
+  transition.reject_malformed_response(sa, failure);
 }
 
 // The peer has created the child. response is that of CREATE_CHILD_SA.
@@ -228,6 +252,7 @@ void add_requested_child(Transition& transition, IkeSa& sa, const ChildTerms& te
     old_child->successor_id = child.id;
   } else {
     await_peer_creations(transition);
+    record_peer_creation(transition, child);
   }
   sa.last_response_child_id = child.id;
 }
@@ -274,6 +299,9 @@ Negotiated<Payloads> answer_child_request(Transition& transition, IkeSa& sa,
     constraints.rekeyed_child_id = old_child->id;
   }
   ASSIGN_OR_RETURN(const ChildTerms terms, negotiate_child(transition, constraints, request));
+  // It is no failure, so it gets no event.
+  if (old_child == nullptr && take_overlapping_reopening(transition, sa, terms.selectors))
+    return Payloads{.notifies = {{NotifyType::ts_unacceptable}}};
   KeyShare share = KeyShare::generate(terms.selection.suite.group, transition.context.random);
   auto* task = sa.find_task<CreateChildTask>();
   const bool is_collision =
@@ -334,7 +362,7 @@ void finish_task(Transition& transition, IkeSa& sa, const CreateChildTask& task,
                                std::move(*secret));
   }
   if (retry_with_requested_group(transition, sa, task, response) ||
-      retry_with_next_group(transition, sa, task, response)) {
+      retry_with_other_proposals(transition, sa, task, response)) {
     return;
   }
   if (const auto acceptance = check_child_refusal(transition.policy.esp, task.child_offer,

@@ -1,5 +1,5 @@
 // Which additional child the local end requests, and when. Each request is derived from the policy
-// minus the children of one IKE SA, so none can be lost. None overlaps an existing child, except
+// minus the peer's children, so none can be lost. None overlaps an existing child, except
 // where two children of the peer cross (see outbound_selection.h).
 #pragma once
 
@@ -17,9 +17,12 @@ void schedule_child_request(Transition& transition);
 [[nodiscard]] ChildSelectors get_first_child_selectors(const Policy& policy);
 
 // Each reports the outcome of a request for selectors on an IKE SA of the chain.
-void record_child_acceptance(Transition& transition);
+void record_child_acceptance(Transition& transition, const ChildSa& child);
 void record_child_refusal(Transition& transition, ChainId chain_id, const ChildSelectors& selectors,
                           const Failure& failure);
+
+// Leaves selectors out of the rest of the round, and schedules the next round.
+void defer_child_request(Transition& transition, const ChildSelectors& selectors);
 
 // Holds back requests after the peer has created or deleted a child, since it may create more.
 void await_peer_creations(Transition& transition);

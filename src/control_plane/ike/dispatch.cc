@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "control_plane/ike/child_request_losses.h"
 #include "control_plane/ike/exchanges.h"
 #include "control_plane/ike/follow_up.h"
 #include "control_plane/ike/message.h"
@@ -66,6 +67,7 @@ void process_new_request(Transition& transition, IkeSa& sa, const Header& header
       (sa.uses_mobike ? parse_payloads(chain).map(is_path_test).value_or(false)
                       : chain.first_type == PayloadType::none && chain.bytes.empty());
   transition.restart_liveness_timer(sa);
+  if (sa.request && sa.request->transmission_count >= 3) ++sa.request->peer_request_count;
   confirm_children(transition, sa);
   transition.effects.has_new_peer_request =
       std::ranges::none_of(transition.state.children, [&](const ChildSa& child) {
@@ -159,15 +161,14 @@ void process_response(Transition& transition, IkeSa& sa, const PayloadChain& cha
 
   auto payloads = parse_payloads(chain);
   if (!payloads) {
+    record_fatal_request(transition, sa, request.task, /*is_peer_alive=*/true);
     transition.reject_malformed_response(sa, payloads.error());
     return;
   }
   if (payloads->find_notify(NotifyType::invalid_syntax) != nullptr) {
     transition.report_failure(Side::local,
                               {{NotifyType::invalid_syntax}, "the peer refused a request"});
-    const auto* task = std::get_if<CreateChildTask>(&request.task);
-    if (task != nullptr && task->rekeyed_child_id == 0)
-      transition.state.child_requests.is_suspended = true;
+    record_fatal_request(transition, sa, request.task, /*is_peer_alive=*/true);
     close_ike_sa(transition, sa, "the peer answered with INVALID_SYNTAX");
     return;
   }

@@ -7,6 +7,7 @@
 #include "control_plane/ike/exchanges.h"
 #include "control_plane/ike/initiator_authenticator.h"
 #include "control_plane/ike/intermediate.h"
+#include "control_plane/ike/kem_offers.h"
 #include "control_plane/ike/limits.h"
 #include "control_plane/ike/message.h"
 #include "control_plane/ike/mobike.h"
@@ -54,14 +55,14 @@ void add_first_child(Transition& transition, const IkeSa& sa, const ChildTerms& 
 }
 
 void send_sa_init(Transition& transition, IkeSa& sa, SaInitTask task, unsigned retry_count) {
-  const IkePolicy& policy = transition.policy.ike;
+  const IkePolicy policy = restrict_sa_init_policy(transition.policy.ike, task.offer);
   const Header header = make_header(sa.keys, ExchangeType::ike_sa_init, 0, /*is_response=*/false);
   Payloads request{.proposals = make_proposals(policy, 0, task.key_share.group),
                    .notifies = make_nat_notifies(header, sa.path, policy.forces_encapsulation)};
   task.key_share.add_to_payloads(request);
   request.notifies.push_back({NotifyType::fragmentation_supported});
   request.notifies.push_back(make_signature_hash_notify());
-  if (policy.kems != std::vector{Kem::none}) {
+  if (allows_kem(policy)) {
     request.notifies.push_back({NotifyType::intermediate_exchange_supported});
   }
   if (policy.announces_ppk) request.notifies.push_back({NotifyType::use_ppk});
@@ -69,6 +70,17 @@ void send_sa_init(Transition& transition, IkeSa& sa, SaInitTask task, unsigned r
   sa.request.reset();
   transition.send_request(sa,
                           {std::move(task), encode_plain_message(header, request), retry_count});
+}
+
+// The SPI changes, so that a late response to the former offer matches no request.
+void restart_sa_init(Transition& transition, IkeSa& sa, SaInitOffer offer,
+                     Transcript classical_exchange = {}) {
+  SaInitTask task = *sa.find_task<SaInitTask>();
+  task.offer = offer;
+  task.classical_exchange = std::move(classical_exchange);
+  task.cookie.clear();
+  sa.chain_id = sa.keys.initiator_spi = generate_nonzero_id(transition.context.random);
+  send_sa_init(transition, sa, std::move(task), /*retry_count=*/0);
 }
 
 // Returns false if response asks for neither a cookie nor an allowed group. A response that asks
@@ -85,6 +97,7 @@ bool retry_sa_init(Transition& transition, IkeSa& sa, const Payloads& response) 
     KeyShare share = KeyShare::generate(*group, transition.context.random);
     share.nonce = task.key_share.nonce;  // The cookie depends on it.
     task.key_share = std::move(share);
+    task.classical_exchange = {};
   } else {
     return false;
   }
@@ -161,6 +174,18 @@ Negotiated<void> accept_sa_init_response(Transition& transition, IkeSa& sa, cons
   return selection.suite.kem == Kem::none
              ? start_auth(transition, sa, std::move(transcript))
              : start_intermediate(transition, sa, std::move(transcript));
+}
+
+void resume_classical_exchange(Transition& transition, IkeSa& sa, const Path& path) {
+  const Transcript exchange = sa.find_task<SaInitTask>()->classical_exchange;
+  const auto header = parse_header(exchange.response);
+  const auto response = parse_plain_message(exchange.response);
+  if (!header || !response) return restart_sa_init(transition, sa, SaInitOffer::whole_policy_again);
+  sa.chain_id = sa.keys.initiator_spi = header->initiator_spi;
+  sa.request->message = exchange.request;
+  const auto result =
+      accept_sa_init_response(transition, sa, *header, {path, exchange.response}, *response);
+  if (!result) abort_handshake(transition, sa, result.error());
 }
 
 Negotiated<void> accept_first_child(Transition& transition, const IkeSa& sa, const AuthTask& task,
@@ -325,6 +350,18 @@ void start_sa_init(Transition& transition, const Path& ike_path, const Path& nat
                /*retry_count=*/0);
 }
 
+bool replace_unanswered_sa_init(Transition& transition, IkeSa& sa) {
+  const auto* task = sa.find_task<SaInitTask>();
+  constexpr unsigned kem_transmission_count = 3;  // These time out after 7 s by default.
+  if (task == nullptr || task->offer != SaInitOffer::only_kem ||
+      sa.request->transmission_count <
+          std::min(kem_transmission_count, transition.policy.max_transmission_count)) {
+    return false;
+  }
+  restart_sa_init(transition, sa, SaInitOffer::whole_policy_again);
+  return true;
+}
+
 void handle_sa_init_response(Transition& transition, IkeSa& sa, const Header& header,
                              const Datagram& datagram) {
   const auto response = parse_plain_message(datagram.payload);
@@ -333,6 +370,13 @@ void handle_sa_init_response(Transition& transition, IkeSa& sa, const Header& he
     return;
   }
   if (retry_sa_init(transition, sa, *response)) return;
+  const SaInitTask& task = *sa.find_task<SaInitTask>();
+  if (const auto offer = find_next_offer(transition.policy.ike, task.offer, *response)) {
+    if (*offer == SaInitOffer::only_kem)
+      return restart_sa_init(transition, sa, *offer, {sa.request->message, datagram.payload});
+    if (task.classical_exchange.response.empty()) return restart_sa_init(transition, sa, *offer);
+    return resume_classical_exchange(transition, sa, datagram.path);
+  }
   if (const auto result = accept_sa_init_response(transition, sa, header, datagram, *response);
       !result) {
     abort_handshake(transition, sa, result.error());

@@ -1,18 +1,20 @@
 // CREATE_CHILD_SA for IKE SAs, with the collision rules of RFC 7296, sections 2.8.2 and 2.25.
 #include "control_plane/ike/exchanges.h"
 #include "control_plane/ike/follow_up.h"
+#include "control_plane/ike/kem_offers.h"
 #include "control_plane/ike/limits.h"
 
 namespace ipsecgw::ike {
 namespace {
 
-void send_rekey_request(Transition& transition, IkeSa& sa, DhGroup group, unsigned retry_count) {
+void send_rekey_request(Transition& transition, IkeSa& sa, DhGroup group, bool is_fallback,
+                        unsigned retry_count) {
   RandomSource& random = transition.context.random;
-  RekeyIkeTask task{KeyShare::generate(group, random), generate_nonzero_id(random)};
-  const IkePolicy& policy = transition.policy.ike;
-  Payloads request{.proposals = make_proposals(
-                       sa.keys.suite.kem != Kem::none ? policy : omit_optional_kems(policy),
-                       task.new_local_spi, group)};
+  RekeyIkeTask task{.key_share = KeyShare::generate(group, random),
+                    .new_local_spi = generate_nonzero_id(random),
+                    .is_fallback = is_fallback};
+  const IkePolicy policy = restrict_rekey_policy(transition.policy.ike, sa.keys.suite, is_fallback);
+  Payloads request{.proposals = make_proposals(policy, task.new_local_spi, group)};
   prefer_cipher(sa.keys.suite.cipher, request.proposals);
   task.key_share.add_to_payloads(request);
   transition.send_encrypted_request(sa, ExchangeType::create_child_sa, request, std::move(task),
@@ -105,7 +107,7 @@ Negotiated<void> check_ike_rekey_allowed(const IkeSa& sa) {
 void start_ike_rekey(Transition& transition, IkeSa& sa) {
   send_rekey_request(transition, sa,
                      choose_group(transition.policy.ike.groups, sa.keys.suite.group),
-                     /*retry_count=*/0);
+                     /*is_fallback=*/false, /*retry_count=*/0);
 }
 
 Negotiated<Payloads> answer_ike_rekey(Transition& transition, IkeSa& sa, const Payloads& request) {
@@ -153,10 +155,16 @@ void finish_task(Transition& transition, IkeSa& sa, const RekeyIkeTask& task,
   }
   const auto group = find_requested_group(response.payloads, transition.policy.ike.groups);
   if (group && !task.follow_up && response.retry_count < max_retry_count) {
-    send_rekey_request(transition, sa, *group, response.retry_count + 1);
+    send_rekey_request(transition, sa, *group, task.is_fallback, response.retry_count + 1);
     return;
   }
   transition.report_failure(Side::local, result.error());
+  // A peer may have ML-KEM only in handshakes. The new keys still derive from the old ones.
+  if (!task.is_fallback && result.error().notify.type == NotifyType::no_proposal_chosen &&
+      allows_kem(restrict_rekey_policy(transition.policy.ike, sa.keys.suite, task.is_fallback))) {
+    return send_rekey_request(transition, sa, task.key_share.group, /*is_fallback=*/true,
+                              /*retry_count=*/0);
+  }
   if (!transition.reschedule_rekey(sa.lifecycle, result.error())) {
     transition.begin_deletion(sa, "its lifetime ended and the peer refused to rekey it");
   }

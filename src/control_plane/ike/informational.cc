@@ -1,4 +1,5 @@
 // INFORMATIONAL exchanges: deletion (RFC 7296, section 1.4.1) and liveness checks (section 2.4).
+#include "control_plane/ike/child_request_losses.h"
 #include "control_plane/ike/child_requests.h"
 #include "control_plane/ike/exchanges.h"
 #include "control_plane/ike/message.h"
@@ -80,10 +81,12 @@ Payloads answer_informational(Transition& transition, IkeSa& sa, const Payloads&
     return {};
   }
   if (request.deletes_ike_sa) {
+    record_peer_deletion(transition, sa);
     close_ike_sa(transition, sa, "the peer deleted it");
     return {};
   }
   Payloads response;
+  std::vector<const ChildSa*> lost_children;
   for (const Spi spi : request.deleted_spis) {
     ChildSa* child = transition.state.find_child(sa.chain_id, spi);
     if (child == nullptr) continue;
@@ -93,9 +96,11 @@ Payloads answer_informational(Transition& transition, IkeSa& sa, const Payloads&
       transition.report_event(EventKind::child_deleted, Side::peer, "the peer deleted it",
                               child->id);
       await_peer_replacement(transition);
+      lost_children.push_back(child);
     }
     transition.mark_lingering(child->lifecycle, transition.policy.inbound_linger_time);
   }
+  for (const ChildSa* child : lost_children) record_peer_deletion(transition, *child);
   return response;
 }
 

@@ -73,14 +73,11 @@ std::optional<Kem> narrow_to_kem(const std::vector<Kem>& allowed, DhGroup group,
   return std::nullopt;
 }
 
-template <typename SaPolicy>
-SaPolicy require_kem(SaPolicy policy) {
-  std::erase(policy.kems, Kem::none);
-  return policy;
-}
-
-bool has_additional_key_exchange(const Proposal& proposal) {
-  return !std::ranges::all_of(proposal.additional_key_exchanges, &std::vector<Kem>::empty);
+// proposal is a result of narrow_to_kem().
+std::uint8_t find_kem_index(const Proposal& proposal, Kem kem) {
+  const auto& lists = proposal.additional_key_exchanges;
+  if (kem == Kem::none) return 0;
+  return static_cast<std::uint8_t>(std::ranges::find(lists, std::vector{kem}) - lists.begin());
 }
 
 std::optional<Selection<IkeSuite>> match_proposal(const IkePolicy& policy, const Proposal& offered,
@@ -95,7 +92,8 @@ std::optional<Selection<IkeSuite>> match_proposal(const IkePolicy& policy, const
   if (!kem) return std::nullopt;
   selected.prfs = {*prf};
   selected.groups = {*group};
-  const IkeSuite suite{selected.ciphers.front(), *prf, *integrity, *group, *kem};
+  const IkeSuite suite{selected.ciphers.front(),      *prf, *integrity, *group, *kem,
+                       find_kem_index(selected, *kem)};
   return Selection<IkeSuite>{suite, std::move(selected)};
 }
 
@@ -113,7 +111,8 @@ std::optional<Selection<EspSuite>> match_proposal(const EspPolicy& policy, const
   if (!kem) return std::nullopt;
   selected.groups = make_optional_transform(*group, offered.groups);
   selected.esn_modes = {*esn};
-  const EspSuite suite{selected.ciphers.front(), *esn, *group, *integrity, *kem};
+  const EspSuite suite{selected.ciphers.front(),      *esn, *group, *integrity, *kem,
+                       find_kem_index(selected, *kem)};
   return Selection<EspSuite>{suite, std::move(selected)};
 }
 
@@ -177,8 +176,13 @@ void append_with_ciphers(const auto& policy, const Proposal& base,
 // transform types.
 void append_with_kems(const auto& policy, const Proposal& base, std::vector<Proposal>& proposals) {
   Proposal hybrid = base;
-  hybrid.additional_key_exchanges.front() = require_kem(policy).kems;
-  if (has_additional_key_exchange(hybrid) && !base.groups.empty()) {
+  if (std::vector<Kem> kems = require_kem(policy).kems; !kems.empty() && !base.groups.empty()) {
+    if (policy.offered_kem_index) {
+      hybrid.additional_key_exchanges.at(*policy.offered_kem_index) = kems;
+    } else {
+      kems.push_back(Kem::none);
+      hybrid.additional_key_exchanges.fill(kems);
+    }
     append_with_ciphers(policy, hybrid, proposals);
   }
   if (contains_value(policy.kems, Kem::none)) append_with_ciphers(policy, base, proposals);
@@ -218,6 +222,10 @@ tl::unexpected<Failure> make_missing_kem_failure(std::span<const Proposal> offer
 }
 
 }  // namespace
+
+bool has_additional_key_exchange(const Proposal& proposal) {
+  return !std::ranges::all_of(proposal.additional_key_exchanges, &std::vector<Kem>::empty);
+}
 
 std::vector<Proposal> make_proposals(const IkePolicy& policy, IkeSpi spi, DhGroup first_group) {
   const Proposal proposal{.protocol = Protocol::ike,

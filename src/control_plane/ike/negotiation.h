@@ -57,6 +57,14 @@ template <typename SaPolicy>
   return policy;
 }
 
+template <typename SaPolicy>
+[[nodiscard]] SaPolicy require_kem(SaPolicy policy) {
+  std::erase(policy.kems, Kem::none);
+  return policy;
+}
+
+[[nodiscard]] bool has_additional_key_exchange(const Proposal& proposal);
+
 // Returns the group for a request's KE payload: previous_group unless it is no longer allowed.
 [[nodiscard]] DhGroup choose_group(const std::vector<DhGroup>& allowed_groups,
                                    DhGroup previous_group);

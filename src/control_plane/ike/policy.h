@@ -34,6 +34,9 @@ struct IkePolicy {
   // list depends on its build: see algorithm_policy.h.
   std::vector<Kem> kems{Kem::none};
   bool announces_ppk = false;  // An initiator sends USE_PPK, which Policy::ppk needs.
+  // The element of Proposal::additional_key_exchanges in which an offer has kems. With nullopt,
+  // each element has them and NONE. The local end accepts them in any.
+  std::optional<std::uint8_t> offered_kem_index = 0;
 };
 
 struct EspPolicy {
@@ -46,7 +49,8 @@ struct EspPolicy {
   std::vector<DhGroup> groups{DhGroup::x25519,    DhGroup::p_256,     DhGroup::p_384,
                               DhGroup::p_521,     DhGroup::modp_2048, DhGroup::modp_3072,
                               DhGroup::modp_4096, DhGroup::none};
-  std::vector<Kem> kems{Kem::none};  // With PFS. It always has none.
+  std::vector<Kem> kems{Kem::none};                   // With PFS. It always has none.
+  std::optional<std::uint8_t> offered_kem_index = 0;  // As in IkePolicy.
 };
 
 // The inbound SPIs [first, first + count). A session uses them in rotation from a random start.

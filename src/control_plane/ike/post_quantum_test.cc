@@ -110,11 +110,11 @@ TEST_F(MlKemTest, HybridProposalOutranksAnEarlierOneThatNeedsNoFurtherRoundTrip)
             Kem::none);
 }
 
-TEST_F(MlKemTest, PeerWithoutMlKemConnectsAndIsOfferedNoneInRekeys) {
+TEST_F(MlKemTest, PeerWithoutMlKemConnectsAndIsOfferedNoneInIkeRekeys) {
   peer.policy.ike.kems = {Kem::none};
   start_handshake(gateway);
   run_until_idle();
-  peer.policy.ike.kems = peer.policy.esp.kems;
+  peer.policy.ike.kems = std::exchange(peer.policy.esp.kems, {Kem::none});
   gateway.start_ike_rekey();
   run_until_idle();
   gateway.start_child_rekey();
@@ -148,10 +148,13 @@ TEST_F(MlKemTest, RequirementRefusesARekeyWithoutMlKemInEitherDirection) {
 
 TEST_F(MlKemTest, RemovingMlKemFromTheRequestInTransitFailsAuthentication) {
   start_handshake(peer);
-  Bytes& message = peer.output_queue.front().payload;
-  Payloads request = parse_plain_message(message).value();
-  request.proposals = make_proposals(IkePolicy(), 0, DhGroup::x25519);
-  message = encode_plain_message(parse_header(message).value(), request);
+  for (int request_count = 0; request_count < 2; ++request_count) {  // The second has only ML-KEM.
+    Bytes& message = peer.output_queue.front().payload;
+    Payloads request = parse_plain_message(message).value();
+    request.proposals = make_proposals(IkePolicy(), 0, DhGroup::x25519);
+    message = encode_plain_message(parse_header(message).value(), request);
+    for (SessionHost* sender : {&peer, &gateway}) deliver_from(*sender);
+  }
   run_until_idle();
   EXPECT_EQ(gateway.count_events(EventKind::authentication_failed), 1);
   EXPECT_TRUE(gateway.session.is_empty());

@@ -1,5 +1,6 @@
 #include "control_plane/ike/schedule.h"
 
+#include "control_plane/ike/child_request_losses.h"
 #include "control_plane/ike/exchanges.h"
 #include "control_plane/ike/outbound_selection.h"
 #include "control_plane/ike/path_check.h"
@@ -153,6 +154,7 @@ void mark_unconfirmed(Transition& transition, IkeSa& sa) {
 // Transmissions are counted instead of time, so a process that was paused drops no SA.
 void expire_request(Transition& transition, IkeSa& sa) {
   if (!sa.request || sa.request->timeout_time > transition.context.current_time) return;
+  if (replace_unanswered_sa_init(transition, sa)) return;
   const Policy& policy = transition.policy;
   if ((policy.confirms_liveness || transition.state.count_established_ike_sas() > 1) &&
       sa.lifecycle.is_established() &&
@@ -169,6 +171,9 @@ void expire_request(Transition& transition, IkeSa& sa) {
     transition.transmit_request(sa);
     return;
   }
+  // The second of two new requests shows that the peer received the response to the first.
+  record_fatal_request(transition, sa, sa.request->task,
+                       /*is_peer_alive=*/sa.request->peer_request_count >= 2);
   if (sa.lifecycle.phase <= SaPhase::established) {
     transition.report_event(
         EventKind::peer_unresponsive, Side::local,

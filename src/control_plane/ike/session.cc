@@ -1,6 +1,7 @@
 #include "control_plane/ike/session.h"
 
 #include "control_plane/ike/child_negotiation.h"
+#include "control_plane/ike/child_request_losses.h"
 #include "control_plane/ike/child_requests.h"
 #include "control_plane/ike/credentials.h"
 #include "control_plane/ike/dispatch.h"
@@ -205,6 +206,7 @@ Effects Session::apply_policy(const StepContext& context) {
 
 Effects Session::delete_all_sas(const StepContext& context) {
   Transition transition(state_, context);
+  forget_request_losses(transition);
   delete_usable_sas(transition);
   return finish_step(transition);
 }

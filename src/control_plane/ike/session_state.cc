@@ -34,6 +34,8 @@ void move_timers_back(Duration offset, SessionState& state) {
   if (requests.start_time) move_time(*requests.start_time);
   move_time(requests.hold_end_time);
   move_time(requests.next_round_time);
+  move_time(requests.response_time);
+  move_time(requests.reopening_end_time);
 }
 
 }  // namespace

@@ -88,14 +88,39 @@ struct ChildRequests {
   // A round requests each missing address once. It ends when the peer has refused the rest.
   std::vector<ChildSelectors> refused_selectors;
   WallTime next_round_time;
-  unsigned round_count = 0;  // Since the policy changed or the peer accepted a request.
-  // A request has got INVALID_SYNTAX, which ends the IKE SA. Until the policy changes, only an IKE
-  // SA without children sends one.
+  unsigned round_count = 0;         // Since the policy changed or the peer accepted a request.
+  bool uses_single_pairs = false;   // The next request has one selector on each side.
+  unsigned postponement_count = 0;  // Consecutive responses with TEMPORARY_FAILURE.
+
+  // What requests have cost. See child_request_losses.h.
+  WallTime response_time;          // Of the latest one. immediate_time after a lost IKE SA.
+  unsigned lost_ike_sa_count = 0;  // Consecutive ones.
+  SaId created_child_id = 0;       // Zero once a deletion is attributed to it.
+  unsigned lost_child_count = 0;   // Since a created child last stayed without a loss.
+  // Of the child that the peer has deleted for a created one. They are requested first.
+  ChildSelectors replaced_selectors;
+  // Until the policy changes, only an IKE SA without children sends a request.
   bool is_suspended = false;
+  // If not zero, an IKE SA with this many children sends none, until all SAs are deleted on
+  // command.
+  std::size_t max_child_count = 0;
+  bool omits_kem_proposal = false;  // A request has failed. See add_kem_proposal().
+
+  // Until reopening_end_time, the peer may reopen this many children that the local end deleted.
+  unsigned reopening_count = 0;
+  WallTime reopening_end_time;
 
   // Of recent children that were narrower than the policy, oldest first. They only shape requests,
   // for a peer that accepts nothing but its exact subnets.
   std::vector<ChildSelectors> known_selectors;
+};
+
+// What an IKE_SA_INIT request offers. See kem_offers.h. The numeric values are stored.
+enum class SaInitOffer : std::uint8_t {
+  whole_policy = 0,
+  only_kem = 1,            // The peer has selected no ML-KEM, but may only prefer that.
+  kem_of_any_type = 2,     // It has refused the whole policy.
+  whole_policy_again = 3,  // It has ignored only_kem. Any selection is final.
 };
 
 struct ChildOffer {
@@ -109,6 +134,10 @@ struct SaInitTask {
   KeyShare key_share;
   Bytes cookie;
   Path nat_t_path;
+  SaInitOffer offer = SaInitOffer::whole_policy;
+  // With only_kem: the former exchange, which continues if the peer refuses. It lacks the nonces,
+  // and is empty if key_share has changed since.
+  Transcript classical_exchange;
 };
 struct IntermediateTask {
   Transcript transcript;
@@ -130,12 +159,15 @@ struct CreateChildTask {
   SaId rekeyed_child_id = 0;  // Zero for an additional child.
   Bytes collision_nonce;
   std::optional<FollowUp> follow_up;
+  bool is_fallback = false;  // As in RekeyIkeTask.
 };
 struct RekeyIkeTask {
   KeyShare key_share;
   IkeSpi new_local_spi = 0;
   Bytes collision_nonce;
   std::optional<FollowUp> follow_up;
+  // The peer has refused the proposals, so these have the whole policy, with ML-KEM in any type.
+  bool is_fallback = false;
 };
 struct DeleteChildrenTask {
   std::vector<SaId> child_ids;
@@ -194,6 +226,7 @@ struct PendingRequest {
   // Not stored: a restored request is retransmitted at once and gets the full timeout.
   unsigned transmission_count = 0;
   unsigned prompted_transmission_count = 0;  // See repeat_ike_rekey().
+  unsigned peer_request_count = 0;           // New ones since the third transmission.
   TimePoint timeout_time = TimePoint::min();
 };
 

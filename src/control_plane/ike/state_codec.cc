@@ -39,6 +39,10 @@ void wipe_field(std::string* field) { explicit_bzero(field->data(), field->size(
 std::int64_t encode_time(WallTime time) { return Duration(time.time_since_epoch()).count(); }
 WallTime decode_time(std::int64_t nanoseconds) { return WallTime(Duration(nanoseconds)); }
 
+std::uint8_t decode_kem_index(std::uint32_t index) {
+  return index < Proposal().additional_key_exchanges.size() ? static_cast<std::uint8_t>(index) : 0;
+}
+
 void encode_value(const Path& path, stored::Path* message) {
   *message->mutable_local() = to_proto(path.local);
   *message->mutable_remote() = to_proto(path.remote);
@@ -109,6 +113,7 @@ void encode_value(const IkeSaKeys& keys, stored::IkeSaKeys* message) {
   message->set_integrity(static_cast<TransformCode>(keys.suite.integrity));
   message->set_group(static_cast<TransformCode>(keys.suite.group));
   message->set_kem(static_cast<TransformCode>(keys.suite.kem));
+  message->set_kem_index(keys.suite.kem_index);
   message->set_has_ppk(keys.has_ppk);
   encode_value(keys.material, message->mutable_material());
   encode_value(keys.alternative_material, message->mutable_alternative_material());
@@ -119,7 +124,8 @@ IkeSaKeys decode_value(const stored::IkeSaKeys& message) {
           .initiator_spi = message.initiator_spi(),
           .responder_spi = message.responder_spi(),
           .suite = {Cipher{message.cipher()}, Prf{message.prf()}, Integrity{message.integrity()},
-                    DhGroup{message.group()}, Kem{message.kem()}},
+                    DhGroup{message.group()}, Kem{message.kem()},
+                    decode_kem_index(message.kem_index())},
           .material = decode_secret(message.material()),
           .alternative_material = decode_secret(message.alternative_material()),
           .has_ppk = message.has_ppk()};
@@ -164,6 +170,18 @@ void encode_value(const ChildRequests& requests, stored::ChildRequests* message)
   message->set_is_suspended(requests.is_suspended);
   for (const ChildSelectors& selectors : requests.known_selectors)
     encode_stored_selectors(selectors, message->add_known_selectors());
+  message->set_uses_single_pairs(requests.uses_single_pairs);
+  message->set_postponement_count(requests.postponement_count);
+  message->set_response_time(encode_time(requests.response_time));
+  message->set_lost_ike_sa_count(requests.lost_ike_sa_count);
+  message->set_created_child_id(requests.created_child_id);
+  message->set_lost_child_count(requests.lost_child_count);
+  if (!requests.replaced_selectors.is_empty())
+    encode_stored_selectors(requests.replaced_selectors, message->mutable_replaced_selectors());
+  message->set_max_child_count(static_cast<std::uint32_t>(requests.max_child_count));
+  message->set_omits_kem_proposal(requests.omits_kem_proposal);
+  message->set_reopening_count(requests.reopening_count);
+  message->set_reopening_end_time(encode_time(requests.reopening_end_time));
 }
 
 ChildRequests decode_value(const stored::ChildRequests& message) {
@@ -171,7 +189,18 @@ ChildRequests decode_value(const stored::ChildRequests& message) {
                          .hold_end_time = decode_time(message.hold_end_time()),
                          .next_round_time = decode_time(message.next_round_time()),
                          .round_count = message.round_count(),
-                         .is_suspended = message.is_suspended()};
+                         .uses_single_pairs = message.uses_single_pairs(),
+                         .postponement_count = message.postponement_count(),
+                         .response_time = decode_time(message.response_time()),
+                         .lost_ike_sa_count = message.lost_ike_sa_count(),
+                         .created_child_id = message.created_child_id(),
+                         .lost_child_count = message.lost_child_count(),
+                         .replaced_selectors = decode_selectors(message.replaced_selectors()),
+                         .is_suspended = message.is_suspended(),
+                         .max_child_count = message.max_child_count(),
+                         .omits_kem_proposal = message.omits_kem_proposal(),
+                         .reopening_count = message.reopening_count(),
+                         .reopening_end_time = decode_time(message.reopening_end_time())};
   if (message.has_start_time()) requests.start_time = decode_time(message.start_time());
   for (const auto& selectors : message.refused_selectors())
     requests.refused_selectors.push_back(decode_selectors(selectors));
@@ -231,6 +260,8 @@ struct TaskEncoder {
     encode_value(task.key_share, message->mutable_key_share());
     encode_value(task.cookie, message->mutable_cookie());
     encode_value(task.nat_t_path, message->mutable_nat_t_path());
+    message->set_sa_init_offer(static_cast<std::uint32_t>(task.offer));
+    encode_value(task.classical_exchange, message->mutable_transcript());
   }
   void operator()(const IntermediateTask& task) const {
     message->set_task_kind(stored::PendingRequest::INTERMEDIATE);
@@ -247,6 +278,7 @@ struct TaskEncoder {
     encode_value(task.key_share, message->mutable_key_share());
     encode_value(task.child_offer, message->mutable_child_offer());
     message->set_rekeyed_child_id(task.rekeyed_child_id);
+    message->set_is_fallback(task.is_fallback);
     encode_follow_up(task.follow_up, message);
     encode_value(task.collision_nonce, message->mutable_collision_nonce());
   }
@@ -254,6 +286,7 @@ struct TaskEncoder {
     message->set_task_kind(stored::PendingRequest::REKEY_IKE);
     encode_value(task.key_share, message->mutable_key_share());
     message->set_new_local_spi(task.new_local_spi);
+    message->set_is_fallback(task.is_fallback);
     encode_follow_up(task.follow_up, message);
     encode_value(task.collision_nonce, message->mutable_collision_nonce());
   }
@@ -270,7 +303,9 @@ Task decode_task(const stored::PendingRequest& message) {
   switch (message.task_kind()) {
     case stored::PendingRequest::SA_INIT:
       return SaInitTask{decode_value(message.key_share()), decode_bytes(message.cookie()),
-                        decode_value(message.nat_t_path())};
+                        decode_value(message.nat_t_path()),
+                        static_cast<SaInitOffer>(message.sa_init_offer()),
+                        decode_value(message.transcript())};
     case stored::PendingRequest::INTERMEDIATE:
       return IntermediateTask{decode_value(message.transcript()),
                               decode_kem_share(message.kem_exchange()),
@@ -278,12 +313,14 @@ Task decode_task(const stored::PendingRequest& message) {
     case stored::PendingRequest::AUTH:
       return AuthTask{decode_value(message.transcript()), decode_value(message.child_offer())};
     case stored::PendingRequest::CREATE_CHILD:
-      return CreateChildTask{decode_value(message.key_share()), decode_value(message.child_offer()),
-                             message.rekeyed_child_id(), decode_bytes(message.collision_nonce()),
-                             decode_follow_up(message)};
+      return CreateChildTask{
+          decode_value(message.key_share()), decode_value(message.child_offer()),
+          message.rekeyed_child_id(),        decode_bytes(message.collision_nonce()),
+          decode_follow_up(message),         message.is_fallback()};
     case stored::PendingRequest::REKEY_IKE:
       return RekeyIkeTask{decode_value(message.key_share()), message.new_local_spi(),
-                          decode_bytes(message.collision_nonce()), decode_follow_up(message)};
+                          decode_bytes(message.collision_nonce()), decode_follow_up(message),
+                          message.is_fallback()};
     case stored::PendingRequest::DELETE_CHILDREN:
       return DeleteChildrenTask{{message.child_ids().begin(), message.child_ids().end()}};
     case stored::PendingRequest::DELETE_IKE:
@@ -310,6 +347,7 @@ void encode_value(const ChildSa& child, stored::ChildSa* message) {
   message->set_group(static_cast<TransformCode>(child.suite.group));
   message->set_integrity(static_cast<TransformCode>(child.suite.integrity));
   message->set_kem(static_cast<TransformCode>(child.suite.kem));
+  message->set_kem_index(child.suite.kem_index);
   message->set_successor_id(child.successor_id);
   message->set_awaits_confirmation(child.awaits_confirmation);
 }
@@ -323,7 +361,8 @@ ChildSa decode_value(const stored::ChildSa& message) {
       .inbound_spi = parameters.inbound_spi(),
       .outbound_spi = parameters.outbound_spi(),
       .suite = {Cipher{message.cipher()}, parameters.uses_esn() ? Esn::enabled : Esn::disabled,
-                DhGroup{message.group()}, Integrity{message.integrity()}, Kem{message.kem()}},
+                DhGroup{message.group()}, Integrity{message.integrity()}, Kem{message.kem()},
+                decode_kem_index(message.kem_index())},
       .keys = {decode_secret(parameters.inbound_key()), decode_secret(parameters.outbound_key())},
       .selectors = decode_selectors(parameters),
       .successor_id = message.successor_id(),

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "control_plane/ike/message.h"
+#include "control_plane/ike/reopened_children.h"
 
 namespace ipsecgw::ike {
 namespace {
@@ -210,6 +211,7 @@ void Transition::begin_deletion(IkeSa& sa, std::string reason) {
 void Transition::begin_deletion(ChildSa& child, std::string reason) {
   if (child.lifecycle.is_established()) {
     report_event(EventKind::child_deleted, Side::local, std::move(reason), child.id);
+    expect_reopening(*this);
   }
   child.lifecycle.phase = SaPhase::deleting;
   effects.must_store = true;

@@ -59,6 +59,7 @@ struct IkeSuite {
   Integrity integrity = Integrity::none;  // none if and only if cipher is an AEAD.
   DhGroup group = DhGroup::x25519;
   Kem kem = Kem::none;
+  std::uint8_t kem_index = 0;  // In Proposal::additional_key_exchanges.
 
   [[nodiscard]] std::string to_string() const;
 };
@@ -69,6 +70,7 @@ struct EspSuite {
   DhGroup group = DhGroup::none;
   Integrity integrity = Integrity::none;  // none if and only if cipher is an AEAD.
   Kem kem = Kem::none;                    // none if group is none.
+  std::uint8_t kem_index = 0;             // In Proposal::additional_key_exchanges.
 
   [[nodiscard]] proto::EspCipher get_esp_cipher() const;
   [[nodiscard]] std::string to_string() const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control_plane/ike/message.h"
 #include "proto/ike.pb.h"
 
 namespace ipsecgw::ike {
@@ -243,7 +244,29 @@ Datagram SessionPair::take_datagram(SessionHost& sender) {
 }
 
 Effects SessionPair::deliver_from(SessionHost& sender) {
-  return get_other_host(sender).receive_datagram(take_datagram(sender));
+  const Datagram datagram = take_datagram(sender);
+  if (&sender == &gateway && filter_gateway_request) {
+    const std::optional<Payloads> request = read_gateway_request(datagram.payload);
+    if (request && !filter_gateway_request(*request)) return {};
+  }
+  return get_other_host(sender).receive_datagram(datagram);
+}
+
+std::optional<Payloads> SessionPair::read_gateway_request(const Bytes& datagram) {
+  const Header header = parse_header(datagram).value();
+  if (header.is_sa_init_request()) return parse_plain_message(datagram).value();
+  const IkeSaKeys* keys = peer.session.find_active_keys();
+  if (header.is_response || header.exchange_type != ExchangeType::create_child_sa ||
+      keys == nullptr) {
+    return std::nullopt;
+  }
+  auto content = decrypt_message(*keys, datagram);
+  if (!content) return std::nullopt;
+  const auto chain =
+      request_fragments_.add_datagram(datagram, std::move(*content), peer.current_time).value();
+  if (!chain) return std::nullopt;
+  request_fragments_ = {};
+  return parse_payloads(*chain).value();
 }
 
 void SessionPair::run_until_idle() {

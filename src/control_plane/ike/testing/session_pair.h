@@ -111,6 +111,14 @@ class SessionPair {
   SessionHost peer;
   SessionHost gateway;
   bool is_partitioned = false;  // run_until_idle() drops every datagram.
+  // If set, it gets each IKE_SA_INIT and CREATE_CHILD_SA request of the gateway before the peer
+  // does, and returns whether that arrives. It may adapt the peer's policy to the request.
+  std::function<bool(const Payloads&)> filter_gateway_request;
+
+ private:
+  [[nodiscard]] std::optional<Payloads> read_gateway_request(const Bytes& datagram);
+
+  FragmentBuffer request_fragments_;
 };
 
 }  // namespace ipsecgw::ike
