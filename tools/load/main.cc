@@ -161,7 +161,7 @@ void define_commands(CLI::App& app, Arguments& arguments) {
     command
         ->add_option("--data-path", arguments.data_path,
                      "Data path of the cluster (default: the scenario's). Only relay needs no root")
-        ->type_name("relay|direct");
+        ->type_name("relay|direct|dpdk");
     command->add_flag("--dry-run", arguments.is_dry_run,
                       "Validate the scenario and print its planned load, and start nothing");
   }

@@ -36,6 +36,7 @@ struct PortStatus {
   bool has_carrier = false;
   std::uint32_t megabits_per_second = 0;  // Zero if it is unknown.
   std::uint64_t missed_frame_count = 0;   // Lost to a full receive ring or an empty pool.
+  bool needs_restart = false;             // The device was reset or removed, which ends its queues.
 };
 
 // Only one thread may use a queue. The other methods are thread-safe. None reads or sets

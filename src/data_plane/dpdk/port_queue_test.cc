@@ -100,6 +100,19 @@ TEST_F(PortQueueTest, DiscardsWhatTheRingsHeldAtTheStart) {
   EXPECT_EQ(frames.size(), 0);
 }
 
+TEST(PortSetDeathTest, ProcessExitsIfADeviceWasReset) {
+  const auto start_port = [] {
+    const MemoryPorts other_ports;  // For its private network.
+    PrivateNetwork::run_commands("ip tuntap add reset0 mode tap");
+    auto driver = std::make_unique<MemoryDriver>();
+    driver->needs_restart = true;
+    std::ignore = PortSet::start(std::move(driver), {.ports = {{"reset0"}}}, /*thread_count=*/1,
+                                 /*held_buffer_count=*/0);
+  };
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(start_port(), testing::ExitedWithCode(EXIT_FAILURE), "reset0 was reset or removed");
+}
+
 TEST_F(PortQueueTest, TheInterfaceFollowsTheDevicesCarrier) {
   for (const bool is_up : {true, false, true}) {
     ports_.driver->has_carrier = is_up;

@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
+#include <unistd.h>
 
 #include <filesystem>
 
@@ -118,7 +119,15 @@ bool PortSet::update_links() {
   for (std::size_t index = 0; index < ports_.size(); ++index) {
     DevicePort& port = ports_[index];
     const PortStatus status = driver_->read_status(index);
-    port.missed_frame_count.store(status.missed_frame_count, std::memory_order_relaxed);
+    if (status.needs_restart) {
+      log_error("exiting, because the device of {interface} was reset or removed",
+                port.tap.get_interface().name);
+      _exit(EXIT_FAILURE);
+    }
+    // A failed read of the device's counters yields zero.
+    port.missed_frame_count.store(
+        std::max(status.missed_frame_count, port.missed_frame_count.load()),
+        std::memory_order_relaxed);
     have_carriers &= status.has_carrier;
     if (std::exchange(port.has_carrier, status.has_carrier) == status.has_carrier) continue;
     // The speed that a virtual device reports is nominal.

@@ -120,7 +120,8 @@ void TransferDriver::start_acquire(const proto::AcquireCommand& command, TimePoi
   prefault_move_buffers(command);
   tunnel->drain = {};
   tunnel->unanswered_requests.clear();
-  tunnel->release_requests.start_acquire(packets_.get_queues().has_packets(index), current_time);
+  tunnel->release_requests.start_acquire(packets_.get_queues().has_frontend_packets(index),
+                                         current_time);
 }
 
 void TransferDriver::request_records(HostedTunnel& tunnel, TimePoint current_time) {
@@ -354,7 +355,7 @@ void TransferDriver::activate_tunnel(HostedTunnel& tunnel, TimePoint current_tim
   tunnel.ownership.activate();
   tunnel.tenures.mark_complete(ledger_);
   counters_.activations.increment();
-  if (!packets_.get_queues().has_packets(tunnel.index)) return;
+  if (!packets_.get_queues().has_frontend_packets(tunnel.index)) return;
   counters_.pauses.increment();
   counters_.pause_nanoseconds.increment(
       (current_time - tunnel.release_requests.get_wait_start_time()).count());

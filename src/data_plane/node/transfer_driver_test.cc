@@ -215,6 +215,22 @@ TEST_P(TransferTest, SourceKeepsForwardingUntilSteeringSwitches) {
   EXPECT_TRUE(has_phase(acquiring));
 }
 
+TEST_P(TransferTest, PacketOfAControllerIsNoSignThatSteeringHasSwitched) {
+  start_acquire(target);
+  proto::ControlMessage message;
+  proto::HostPacket& packet = *message.mutable_host_packets()->add_packets();
+  packet.set_tunnel_index(test_tunnel_index);
+  packet.set_tunnel_uid(command.spec().tunnel_uid());
+  packet.set_worker_index(target.index);
+  packet.set_ip_packet(copy_to_string(make_outbound_packet(0)));
+
+  send_message(target.owner, message);
+  loop.run_for(1s);
+
+  EXPECT_TRUE(has_phase(acquiring));
+  expect_lossless_history();
+}
+
 TEST_P(TransferTest, CompletesIfEndMarkersArriveBeforeTheRequest) {
   drop_datagrams(is_transfer_datagram);
   start_traffic();

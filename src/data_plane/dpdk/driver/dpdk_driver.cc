@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <mutex>
 #include <thread>
 #include <utility>
@@ -108,6 +109,15 @@ struct LogSink {
   std::string start_messages;
   std::function<void(std::string_view)> log_message;
 };
+
+// By port ID. DPDK leaves the new setup of such a device to the application.
+std::array<std::atomic<bool>, RTE_MAX_ETHPORTS> ended_ports;
+
+int record_ended_port(std::uint16_t port_id, rte_eth_event_type /*event*/, void* /*argument*/,
+                      void* /*result*/) {
+  ended_ports.at(port_id) = true;
+  return 0;
+}
 
 class DpdkDriver final : public DeviceDriver {
  public:
@@ -227,7 +237,8 @@ class DpdkDriver final : public DeviceDriver {
         .mac_address = {std::to_array(address.addr_bytes)},
         .has_carrier = link.link_status == RTE_ETH_LINK_UP,
         .megabits_per_second = link.link_speed == RTE_ETH_SPEED_NUM_UNKNOWN ? 0 : link.link_speed,
-        .missed_frame_count = statistics.imissed + statistics.rx_nombuf};
+        .missed_frame_count = statistics.imissed + statistics.rx_nombuf,
+        .needs_restart = ended_ports.at(id)};
   }
 
  private:
@@ -278,6 +289,9 @@ class DpdkDriver final : public DeviceDriver {
 
   std::string start_port(std::uint16_t id, const DeviceOptions& device,
                          const DriverOptions& options) {
+    for (const rte_eth_event_type event : {RTE_ETH_EVENT_INTR_RESET, RTE_ETH_EVENT_INTR_RMV}) {
+      rte_eth_dev_callback_register(id, event, record_ended_port, nullptr);
+    }
     rte_eth_dev_info info{};
     rte_eth_dev_info_get(id, &info);
     const std::uint16_t max_queue_count = std::min(info.max_rx_queues, info.max_tx_queues);

@@ -29,9 +29,12 @@ class MemoryDriver final : public DeviceDriver {
                               std::span<const Frame> frames) override;
   bool allocate_buffer(Frame& frame) override;
   void free_buffers(std::span<const Frame> frames) override;
-  PortStatus read_status(std::size_t /*port*/) override { return {.has_carrier = has_carrier}; }
+  PortStatus read_status(std::size_t /*port*/) override {
+    return {.has_carrier = has_carrier, .needs_restart = needs_restart};
+  }
 
   std::atomic<bool> has_carrier = true;
+  bool needs_restart = false;
 
  private:
   std::map<std::pair<std::size_t, std::uint16_t>, Rings> rings_;

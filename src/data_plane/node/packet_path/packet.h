@@ -30,6 +30,7 @@ struct Packet {
   bool is_from_aggregate = false;  // Cut from a TCP aggregate, so it may be cut again.
   bool is_forwarded = false;       // The tunnel's previous worker has returned it.
   bool is_expedited = false;       // Set by its admission, and for ESP corrected by its decryption.
+  bool is_generated = false;       // The gateway's own, so no front end has sent it.
   bool is_bgp = false;             // The gateway's own segment, which is not the tenant's traffic.
   std::uint8_t outer_ds_field = 0;  // Of ESP. A tenant packet has its ECN merged.
 };

@@ -157,7 +157,7 @@ PacketResult PacketPath::dispatch_packet(HostedTunnel& tunnel, Packet& packet) {
 }
 
 PacketResult PacketPath::pause_packet(HostedTunnel& tunnel, const Packet& packet) {
-  const bool is_first = !context_.queues.has_packets(tunnel.index);
+  const bool is_first = !packet.is_generated && !context_.queues.has_frontend_packets(tunnel.index);
   const PacketResult result = context_.hold_packet(tunnel, packet);
   if (result && is_first) paused_tunnels_.push_back(tunnel.index);
   return result;

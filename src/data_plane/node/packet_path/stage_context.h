@@ -26,7 +26,8 @@ using PacketResult = Expected<std::size_t, DropReason>;
           .ingress = tunnel.egress.get_egress().frontend,
           .tunnel_index = tunnel.index,
           .vni = tunnel.settings.vni,
-          .network_uid = tunnel.settings.network_uid};
+          .network_uid = tunnel.settings.network_uid,
+          .is_generated = true};
 }
 
 // Whether routers may fragment the outer packet, which copies DF (RFC 4301, section 8.1). An IPv6

@@ -23,7 +23,9 @@ bool TunnelQueues::hold_packet(const HostedTunnel& tunnel, const Packet& packet)
   const auto position = queues_.find(tunnel.index);
   const std::size_t held_size = position == queues_.end() ? 0 : position->second.blocked.byte_count;
   if (held_size >= get_committed_buffer_size(tunnel) + unused_size / 3) return false;
-  push_packet(queues_[tunnel.index].blocked, packet);
+  Queue& queue = queues_[tunnel.index];
+  queue.has_frontend_packets |= !packet.is_generated;
+  push_packet(queue.blocked, packet);
   return true;
 }
 

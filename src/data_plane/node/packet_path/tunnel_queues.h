@@ -42,6 +42,11 @@ class TunnelQueues {
   std::size_t erase_queue(TunnelIndex index);
 
   [[nodiscard]] bool has_packets(TunnelIndex index) const { return queues_.contains(index); }
+  // Whether the queue shows that a front end sends the tunnel's packets to this worker.
+  [[nodiscard]] bool has_frontend_packets(TunnelIndex index) const {
+    const auto queue = queues_.find(index);
+    return queue != queues_.end() && queue->second.has_frontend_packets;
+  }
   [[nodiscard]] bool has_backlog(TunnelIndex index) const {
     return !backlog_indexes_.empty() && backlog_indexes_.contains(index);
   }
@@ -58,6 +63,7 @@ class TunnelQueues {
   struct Queue {
     SliceList blocked;  // Older than the backlog.
     SliceList backlog;
+    bool has_frontend_packets = false;  // Since the queue was last empty.
     std::size_t max_backlog_size = 0;  // At the end of an iteration. It falls by a slice per token.
     RateLimiter slice_limiter{1ms, /*burst_size=*/32};  // 8 MiB, and then 2 Gbit/s.
   };
