@@ -22,6 +22,7 @@ struct Handshake : ReplicatedHandshake {
   enum class MirrorCheck : std::uint8_t { none, running, finished };
 
   MirrorCheck mirror_check = MirrorCheck::none;
+  bool has_recorded_failure = false;
   // Set once no credential has matched. See ike::HalfOpenSa::list_alternative_requests().
   std::optional<std::vector<Bytes>> untried_requests;
   // At most one of these is set, and it never changes. The keys thus reach only one session, which

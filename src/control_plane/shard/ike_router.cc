@@ -201,6 +201,10 @@ void IkeRouter::authenticate_request(Handshake& handshake, const ike::AuthReques
   if (!verdicts) return;
   const auto tunnel = directory_.authenticate_peer(request, *verdicts, frontend_group);
   if (!tunnel) {
+    // Each controller reports its revision, so none has a change that this mirror lacks.
+    if (!context_.is_store_reachable && !is_any_controller_absent()) {
+      handshake.mirror_check = Handshake::MirrorCheck::finished;
+    }
     // Another controller may have asked for a cookie, in answer to an earlier transmission.
     if (handshake.mirror_check == Handshake::MirrorCheck::finished &&
         !verdicts->has_valid_credential() && select_alternative_request(handshake)) {
@@ -260,28 +264,45 @@ void IkeRouter::handle_authentication_failure(
     const std::vector<AuthenticationFailure>& tenant_failures) {
   using MirrorCheck = Handshake::MirrorCheck;
   if (handshake.mirror_check == MirrorCheck::finished) {
-    telemetry_.report_refused_handshake("authentication_failed", to_endpoint(datagram.peer()),
-                                        message);
-    for (const AuthenticationFailure& failure : tenant_failures) {
-      const std::string peer_address = to_endpoint(datagram.peer()).address.to_string();
-      const std::string source = failure.may_show_peer ? " (from " + peer_address + ")" : "";
-      telemetry_.get_event_log().record_event(*failure.tunnel, failure.event_kind,
-                                              failure.event_message + source,
-                                              /*is_authenticated=*/false);
-    }
-    telemetry_.get_event_log().widen_next_write(tenant_failures.size());
+    record_authentication_failure(handshake, datagram, message, tenant_failures);
     handshake.failure_response = handshake.half_open_sa.make_auth_failure(context_.random);
     return;
   }
+  if (!context_.is_store_reachable)
+    record_authentication_failure(handshake, datagram, message, tenant_failures);
   if (std::exchange(handshake.mirror_check, MirrorCheck::running) == MirrorCheck::running) return;
   const ike::IkeSpi spi = handshake.half_open_sa.get_local_spi();
   context_.store.synchronize_watch(
       scope_.bind_callback([this, spi, datagram](bool is_synchronized) {
         Handshake* pending = half_open_.find_handshake(spi);
-        if (pending == nullptr) return;
+        if (pending == nullptr || pending->mirror_check == MirrorCheck::finished) return;
         pending->mirror_check = is_synchronized ? MirrorCheck::finished : MirrorCheck::none;
         if (is_synchronized) handle_datagram(datagram);
       }));
+}
+
+void IkeRouter::record_authentication_failure(
+    Handshake& handshake, const proto::IkeDatagram& datagram, const std::string& message,
+    const std::vector<AuthenticationFailure>& tenant_failures) {
+  if (std::exchange(handshake.has_recorded_failure, true)) return;
+  telemetry_.report_refused_handshake("authentication_failed", to_endpoint(datagram.peer()),
+                                      message);
+  for (const AuthenticationFailure& failure : tenant_failures) {
+    const std::string peer_address = to_endpoint(datagram.peer()).address.to_string();
+    const std::string source = failure.may_show_peer ? " (from " + peer_address + ")" : "";
+    telemetry_.get_event_log().record_event(*failure.tunnel, failure.event_kind,
+                                            failure.event_message + source,
+                                            /*is_authenticated=*/false);
+  }
+  telemetry_.get_event_log().widen_next_write(tenant_failures.size());
+}
+
+bool IkeRouter::is_any_controller_absent() const {
+  const proto::ControllerRosterRecord* roster = context_.state.controller_roster.find_record("");
+  return roster == nullptr ||
+         !std::ranges::all_of(roster->controllers(), [this](const auto& controller) {
+           return context_.state.shard_holders.is_in_service(to_incarnation_id(controller));
+         });
 }
 
 bool IkeRouter::forward_datagram(const TunnelReference& tunnel, const proto::IkeDatagram& datagram,

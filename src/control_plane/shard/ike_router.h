@@ -70,6 +70,11 @@ class IkeRouter {
   void handle_authentication_failure(Handshake& handshake, const proto::IkeDatagram& datagram,
                                      const std::string& message,
                                      const std::vector<AuthenticationFailure>& tenant_failures);
+  void record_authentication_failure(Handshake& handshake, const proto::IkeDatagram& datagram,
+                                     const std::string& message,
+                                     const std::vector<AuthenticationFailure>& tenant_failures);
+  // Whether a controller that may have confirmed a change is neither this one nor reports to it.
+  [[nodiscard]] bool is_any_controller_absent() const;
   void defer_attempt(std::function<bool()> attempt, Duration delay);
 
   ControllerContext& context_;

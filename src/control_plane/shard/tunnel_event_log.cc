@@ -41,6 +41,17 @@ void merge_record(const proto::TunnelEventsRecord& additions, int max_count,
   }
 }
 
+bool contains_events(const proto::TunnelEventsRecord& record,
+                     const proto::TunnelEventsRecord& additions) {
+  return absl::c_all_of(additions.events(), [&](const proto::TunnelEvent& event) {
+    return absl::c_any_of(record.events(), [&](const proto::TunnelEvent& stored) {
+      return stored.kind() == event.kind() && stored.message() == event.message() &&
+             stored.first_unix_milliseconds() <= event.first_unix_milliseconds() &&
+             stored.last_unix_milliseconds() >= event.last_unix_milliseconds();
+    });
+  });
+}
+
 }  // namespace
 
 TunnelEventLog::TunnelEventLog(ControllerContext& context, Subject subject)
@@ -91,31 +102,47 @@ void TunnelEventLog::queue_additions(WriteQueue& queue, TunnelIndex index,
 void TunnelEventLog::schedule_writes() {
   if (timer_.is_pending()) return;
   timer_.start_periodic(write_interval, [this] {
+    if (!context_.is_store_reachable) return;
     for (WriteQueue* queue : {&authenticated_, &unauthenticated_}) {
       const std::size_t write_count = std::min(
-          queue->order.size(), std::exchange(queue->next_write_count, queue->limits.write_count));
+          queue->count_writes(), std::exchange(queue->next_write_count, queue->limits.write_count));
       for (std::size_t count = 0; count < write_count; ++count) write_oldest_additions(*queue);
     }
-    if (authenticated_.order.empty() && unauthenticated_.order.empty()) timer_.cancel();
+    if (authenticated_.count_writes() + unauthenticated_.count_writes() == 0) timer_.cancel();
   });
 }
 
 void TunnelEventLog::write_oldest_additions(WriteQueue& queue) {
+  if (!queue.unconfirmed_additions.empty()) {
+    const auto [index, additions] = std::move(queue.unconfirmed_additions.front());
+    queue.unconfirmed_additions.pop_front();
+    return write_additions(queue, index, additions, /*may_be_stored=*/true);
+  }
   const TunnelIndex index = queue.order.front();
   queue.order.pop_front();
-  const proto::TunnelEventsRecord additions = std::move(queue.additions.extract(index).mapped());
+  write_additions(queue, index, queue.additions.extract(index).mapped(), /*may_be_stored=*/false);
+}
+
+void TunnelEventLog::write_additions(WriteQueue& queue, TunnelIndex index,
+                                     const proto::TunnelEventsRecord& additions,
+                                     bool may_be_stored) {
   const auto condition = find_subject_condition(index, additions.tunnel_uid());
   if (!condition) return;
 
   proto::TunnelEventsRecord record;
   if (const auto* stored = records_.find_record(index)) record = *stored;
+  if (may_be_stored && contains_events(record, additions)) return;
   merge_record(additions, queue.limits.event_count, record);
   Transaction transaction{.conditions = {*condition}};
   records_.add_put(transaction, index, record);
   context_.store.commit_transaction(
       std::move(transaction),
-      scope_.bind_callback([this, &queue, index, additions](CommitOutcome outcome) {
-        if (outcome == CommitOutcome::conflict) queue_additions(queue, index, additions);
+      scope_.bind_callback([this, &queue, index, additions, may_be_stored](CommitOutcome outcome) {
+        if (outcome == CommitOutcome::committed) return;
+        if (outcome == CommitOutcome::conflict && !may_be_stored)
+          return queue_additions(queue, index, additions);
+        queue.unconfirmed_additions.emplace_back(index, additions);
+        schedule_writes();
       }));
 }
 

@@ -9,6 +9,7 @@
 namespace ipsecgw {
 
 // Events are diagnostics, so those beyond a limit and those of a controller that dies are lost.
+// Without the store, they wait for it.
 // Authenticated and unauthenticated events have separate limits: a sender without the tunnel's key
 // can neither delay nor displace the former.
 class TunnelEventLog {
@@ -51,12 +52,21 @@ class TunnelEventLog {
     std::size_t next_write_count = limits.write_count;
     std::map<TunnelIndex, proto::TunnelEventsRecord> additions;
     std::deque<TunnelIndex> order;  // The keys of additions, oldest first.
+    // Their writes had no answer. They stay apart, so that a repetition counts no event twice.
+    std::deque<std::pair<TunnelIndex, proto::TunnelEventsRecord>> unconfirmed_additions;
+
+    [[nodiscard]] std::size_t count_writes() const {
+      return order.size() + unconfirmed_additions.size();
+    }
   };
 
   void queue_additions(WriteQueue& queue, TunnelIndex index,
                        const proto::TunnelEventsRecord& additions);
   void schedule_writes();
   void write_oldest_additions(WriteQueue& queue);
+  // may_be_stored: an earlier write of additions had no answer.
+  void write_additions(WriteQueue& queue, TunnelIndex index,
+                       const proto::TunnelEventsRecord& additions, bool may_be_stored);
   // Returns the condition that the subject still exists, or nullopt if it is deleted.
   [[nodiscard]] std::optional<StoreCondition> find_subject_condition(std::uint32_t key,
                                                                      std::uint64_t uid) const;

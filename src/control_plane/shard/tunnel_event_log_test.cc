@@ -6,6 +6,7 @@
 #include "control_plane/ike/encoding/wire.h"
 #include "control_plane/ike/message.h"
 #include "control_plane/shard/testing/shard_cluster.h"
+#include "shared/common/proto_conversion.h"
 #include "shared/common/text.h"
 
 namespace ipsecgw {
@@ -178,6 +179,45 @@ TEST_F(TunnelEventLogTest, FloodIsBoundedAndKeepsAuthenticatedEvents) {
   EXPECT_THAT(list_events(1),
               AllOf(testing::SizeIs(1 + TunnelEventLog::unauthenticated_limits.event_count),
                     Contains("3 kind: text"), Contains("1 flood: 4999")));
+}
+
+TEST_F(TunnelEventLogTest, EventIsStoredOnceAfterWritesWithoutAnAnswer) {
+  using Behavior = MemoryStoreClient::CallBehavior;
+  connect_tunnel(1);
+  TunnelEventLog log(observer.context);
+  for (const Behavior& behavior :
+       {Behavior{.is_request_lost = true, .timeout = 100ms}, Behavior{.timeout = 100ms}}) {
+    observer.store.set_call_policy([behavior] { return behavior; });
+    log.record_event(*state.tunnels.find_record(1), "kind", "text", /*is_authenticated=*/true);
+    loop.run_for(5s);
+    observer.store.set_call_policy([] { return Behavior{}; });
+    loop.run_for(5s);
+  }
+  EXPECT_THAT(list_events(1), ElementsAre("2 kind: text"));
+}
+
+// An absent controller may have confirmed a change of the key.
+TEST_F(TunnelEventLogTest, WrongKeyWithoutTheStoreIsRecordedAndAnsweredIfNoControllerIsAbsent) {
+  grant_shard(unused_shard_index, ingress_controller);
+  for (const TunnelIndex index : {1, 2}) {
+    create_tunnel(index);
+    proto::ControllerRosterRecord roster;
+    for (const auto& controller : controllers) {
+      *roster.add_controllers() = to_proto(controller->transport->get_local_member().incarnation);
+    }
+    if (index == 2) *roster.add_controllers() = to_proto(IncarnationId{7, 7});
+    put_record(state.controller_roster, std::string(), roster);
+    loop.run_for(10ms);
+    for (const std::size_t controller : {0, 1}) set_store_reachable(controller, false);
+
+    connect_with_wrong_key(index, /*sends_gateway_id=*/true);
+    loop.run_for(10s);
+
+    EXPECT_EQ(peers.back().count_events(ike::EventKind::authentication_failed), index == 1 ? 1 : 0);
+    peers.back().session = {};
+    for (const std::size_t controller : {0, 1}) set_store_reachable(controller, true);
+    EXPECT_THAT(list_events(index), ElementsAre(HasSubstr("1 wrong_key")));
+  }
 }
 
 TEST_F(TunnelEventLogTest, RecordIsDeletedWithItsTunnel) {
