@@ -164,9 +164,11 @@ void wipe_copy_if_obsolete(ShardServices& services, TunnelIndex tunnel_index,
   const ClusterState& state = services.controller.state;
   const proto::PlacementRecord* placement = state.placements.find_record(tunnel_index);
   const proto::TunnelRecord* tunnel = state.tunnels.find_record(tunnel_index);
-  const bool is_needed = tunnel != nullptr && placement != nullptr &&
-                         get_standby_epoch(*placement) == epoch &&
-                         to_worker_id(placement->standby()) == worker && !tunnel->is_deleted();
+  // A copy for a later epoch follows a placement that the mirror has yet to receive.
+  const bool is_needed =
+      tunnel != nullptr && placement != nullptr && !tunnel->is_deleted() &&
+      (epoch > get_standby_epoch(*placement) ||
+       (epoch == get_standby_epoch(*placement) && to_worker_id(placement->standby()) == worker));
   if (is_needed || !state.is_owner_active(worker.owner)) return;
   auto command = create_command<proto::AcquireCommand>(tunnel_index, worker, epoch);
   command.mutable_spec()->set_revision(state.get_revision());

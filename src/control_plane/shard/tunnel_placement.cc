@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "control_plane/shard/node_commands.h"
+#include "control_plane/shard/tunnel_removal.h"
 #include "control_plane/store/activated_worker.h"
 #include "control_plane/store/traffic_records.h"
 #include "shared/common/proto_conversion.h"
@@ -136,9 +137,11 @@ TimePoint TunnelPlacement::restart_acquire(const TunnelContext& context) {
     deadline = std::min(deadline, progress_.start_time + stall_timeout * (1 << exponent));
   }
   if (context.current_time < deadline) return deadline;
-  // The target may have discarded the tunnel because it is deleted.
-  if (context.services.controller.is_mirror_outdated())
+  // The target has discarded the tunnel because of a deletion that the mirror lacks.
+  if (context.services.controller.is_mirror_outdated() &&
+      progress_.refused_epoch >= get_deletion_fence(context.state.get_revision() + 1)) {
     return context.current_time + refusal_timeout;
+  }
   if (is_publishing(context)) return no_deadline;
   proto::PlacementRecord acquire = context.create_acquire(progress_.target);
   acquire.set_epoch(std::max(acquire.epoch(), progress_.refused_epoch + 1));

@@ -4,6 +4,7 @@
 
 #include "control_plane/shard/placement_revision.h"
 #include "control_plane/shard/testing/shard_cluster.h"
+#include "control_plane/shard/tunnel_removal.h"
 #include "control_plane/store/activated_worker.h"
 #include "control_plane/store/first_epoch.h"
 
@@ -374,7 +375,7 @@ TEST_F(TunnelPlacementTest, OutdatedControllerAcceptsNoHandshakeAndRevivesNoTunn
   loop.run_for(10ms);
   controllers[0]->context.reported_revision = state.get_revision();
   nodes[0].tunnels[1].phase = proto::TUNNEL_PHASE_DISCARDED;
-  ++nodes[0].tunnels[1].fence;
+  nodes[0].tunnels[1].fence = get_deletion_fence(state.tunnels.find_entry(1)->mod_revision);
 
   nodes[0].broadcast_inventory(get_worker(0).owner);
   peer.start_handshake();
@@ -382,6 +383,61 @@ TEST_F(TunnelPlacementTest, OutdatedControllerAcceptsNoHandshakeAndRevivesNoTunn
 
   EXPECT_THAT(peer.received_datagrams, ::testing::IsEmpty());
   EXPECT_EQ(nodes[0].tunnels[1].phase, proto::TUNNEL_PHASE_DISCARDED);
+}
+
+TEST_F(TunnelPlacementTest, DeletionLeavesTheFenceOfItsRevision) {
+  create_tunnels(1);
+  mark_tunnel_deleted(1);
+  loop.run_for(0s);
+  const Epoch fence = get_deletion_fence(state.tunnels.find_entry(1)->mod_revision);
+
+  loop.run_for(1s);
+
+  EXPECT_EQ(nodes[0].tunnels[1].fence, fence);
+}
+
+TEST_F(TunnelPlacementTest, OutdatedControllerRepeatsARefusedAcquire) {
+  create_tunnels(1);
+  set_store_reachable(0, false);
+  controllers[0]->context.reported_revision = state.get_revision() + 1;
+  nodes[0].tunnels[1].phase = proto::TUNNEL_PHASE_DISCARDED;
+  ++nodes[0].tunnels[1].fence;
+
+  nodes[0].broadcast_inventory(get_worker(0).owner);
+  loop.run_for(TunnelPlacement::refusal_timeout + 100ms);
+
+  EXPECT_EQ(nodes[0].tunnels[1].phase, proto::TUNNEL_PHASE_ACTIVE);
+}
+
+TEST_F(TunnelPlacementTest, StandbyAvoidsTheOwnersFailureDomainWhileAMoveWaits) {
+  proto::NodeRecord remote_node = *state.nodes.find_record(get_worker(1).owner);
+  remote_node.mutable_node()->set_failure_domain("remote");
+  put_record(state.nodes, get_worker(1).owner, remote_node);
+  create_tunnels(1);
+  proto::AssignmentRecord move;
+  *move.mutable_worker() = to_proto(get_worker(1));
+  *move.mutable_fallback() = to_proto(get_worker(2));
+  TunnelRecords records = TunnelRecords::find(state, 1).value();
+  records.assignment = &move;
+
+  EXPECT_EQ(WorkerSelector(state).select_standby(records), get_worker(1));
+}
+
+TEST_F(TunnelPlacementTest, ControllerKeepsAStandbyCopyOfALaterPlacement) {
+  connect_tunnel(1);
+  loop.run_for(1s);
+  proto::TunnelStatus copy;
+  copy.set_tunnel_index(1);
+  copy.set_epoch(get_standby_epoch(get_placement()) + 2);
+  *copy.mutable_worker() = to_proto(get_worker(2));
+  copy.set_sa_set_version(1);
+  proto::ControlMessage message;
+  *message.mutable_tunnel_statuses()->add_standbys() = copy;
+
+  controllers[0]->host->handle_message({}, message);
+  loop.run_for(1s);
+
+  EXPECT_THAT(nodes[2].received_messages, ::testing::IsEmpty());
 }
 
 TEST_F(TunnelPlacementTest, StartsANewEpochIfTheWorkerHasDiscardedTheTunnel) {

@@ -3,10 +3,13 @@
 #include <absl/algorithm/container.h>
 
 #include "control_plane/shard/node_commands.h"
+#include "control_plane/store/first_epoch.h"
 #include "control_plane/store/tunnel_names.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
+
+Epoch get_deletion_fence(Revision revision) { return get_first_epoch(revision) - 1; }
 
 TimePoint TunnelRemoval::reconcile_records(const TunnelContext& context, bool keeps_session) {
   std::vector<WorkerId> holders;
@@ -20,8 +23,10 @@ TimePoint TunnelRemoval::reconcile_records(const TunnelContext& context, bool ke
     return no_deadline;
   }
   if (discard_schedule_.start_attempt(context.current_time)) {
+    const Epoch fence =
+        std::max(context.get_epoch() + 1, get_deletion_fence(context.tunnel.mod_revision));
     for (const WorkerId& worker : holders) {
-      send_discard(context.services, context.index, worker, context.get_epoch() + 1);
+      send_discard(context.services, context.index, worker, fence);
     }
   }
   return discard_schedule_.get_deadline();

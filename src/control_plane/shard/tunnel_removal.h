@@ -7,6 +7,10 @@
 
 namespace ipsecgw {
 
+// Returns the epoch up to which workers refuse a tunnel that is deleted at revision. It tells a
+// controller with an earlier revision of the deletion, and is below the index's next first epoch.
+[[nodiscard]] Epoch get_deletion_fence(Revision revision);
+
 // Removes a tunnel that is marked deleted from the nodes, and then deletes its records. The mark
 // fails every transaction that is in flight for the tunnel, so its placement is final.
 class TunnelRemoval {

@@ -37,12 +37,25 @@ void WorkerSelector::update_loads(TunnelIndex index,
 WorkerId WorkerSelector::select_standby(const TunnelRecords& records) const {
   if (records.assignment == nullptr || !records.assignment->has_fallback()) return {};
   const OwnerId owner = to_owner_id(records.placement->worker().owner());
-  for (const WorkerId& candidate :
-       {to_worker_id(records.assignment->fallback()), to_worker_id(records.placement->standby())}) {
-    if (candidate.owner != owner && state_.is_owner_active(candidate.owner)) return candidate;
+  const std::string& domain = records.get_target_node().failure_domain();
+  const auto is_usable = [&](const WorkerId& worker) {
+    return worker.owner != owner && state_.is_owner_active(worker.owner);
+  };
+  const WorkerId fallback = to_worker_id(records.assignment->fallback());
+  // While a move waits, the fallback is that of the tunnel's next owner.
+  if (is_usable(fallback) && to_owner_id(records.assignment->worker().owner()) == owner) {
+    return fallback;
   }
-  return select_worker(records.index, &records.get_target_node().failure_domain())
-      .value_or(WorkerId{});
+  const std::array candidates{fallback, to_worker_id(records.placement->standby())};
+  for (const WorkerId& candidate : candidates) {
+    if (is_usable(candidate) &&
+        state_.nodes.find_record(candidate.owner)->node().failure_domain() != domain) {
+      return candidate;
+    }
+  }
+  if (const std::optional<WorkerId> worker = select_worker(records.index, &domain)) return *worker;
+  const auto* candidate = std::ranges::find_if(candidates, is_usable);
+  return candidate != candidates.end() ? *candidate : WorkerId{};
 }
 
 std::optional<WorkerId> WorkerSelector::select_replacement(TunnelIndex index) const {
