@@ -154,10 +154,18 @@ Expected<void> check_convergence(Cluster& cluster, const TunnelFleet& fleet) {
   RETURN_IF_ERROR(check_table(state.assignments));
   RETURN_IF_ERROR(check_table(state.placements));
   RETURN_IF_ERROR(check_table(state.sessions));
+  std::uint64_t target_digest = 0;
+  for (const auto& [index, entry] : state.placements.get_entries()) {
+    target_digest ^=
+        make_tenure_id(to_worker_id(entry.record.worker()), index, entry.record.epoch());
+  }
   for (const FrontendProcess& process : cluster.frontends) {
     const SteeringTable& table = process.get_program()->get_forwarder().get_table();
     RETURN_IF_ERROR(
         check_count(process.get_name(), "tunnels", table.get_tunnel_count(), tunnel_count));
+    RETURN_IF_ERROR(check_condition(table.get_target_digest() == target_digest,
+                                    "{} steers a tunnel to another tenure than its placement's",
+                                    process.get_name()));
   }
   RETURN_IF_ERROR(
       check_count("the scheduler", "reservations", count_reservations(cluster), tunnel_count));

@@ -176,16 +176,44 @@ SteeringPublisher::SteeringPublisher(ControllerContext& context,
       update_timer_(context.loop),
       expiry_timer_(context.loop) {
   watch_tables();
+  for (const auto& [index, entry] : context.state.placements.get_entries()) update_digest(index);
   expiry_timer_.start_periodic(stream_timeout, [this] {
     remove_expired_state();
     mark_ended_extra_rates();
   });
 }
 
+void SteeringPublisher::update_digest(TunnelIndex index) {
+  const proto::NetworkRecord* network = find_tunnel_network(context_.state, index);
+  const proto::PlacementRecord* placement = context_.state.placements.find_record(index);
+  if (network == nullptr || placement == nullptr) return target_digests_.set_target(index, "", 0);
+  target_digests_.set_target(
+      index, network->frontend_group(),
+      make_tenure_id(to_worker_id(placement->worker()), index, placement->epoch()));
+}
+
+// The front end may have targets from a controller that failed before any other heard of them. It
+// replaces those that the updates outrank, and reports the others to their shards.
+void SteeringPublisher::compare_digest(const proto::SteeringSubscription& subscription,
+                                       Stream& stream) {
+  const TimePoint current_time = context_.loop.get_time();
+  const std::uint64_t difference =
+      subscription.target_digest() ^ target_digests_.get_digest(stream.group);
+  if (difference == 0) stream.repair_interval = min_repair_interval;
+  if (std::exchange(stream.digest_difference, difference) != difference) {
+    stream.repair_time = current_time + stream.repair_interval;
+  }
+  if (difference == 0 || current_time < stream.repair_time || stream.has_pending_entries()) return;
+  stream.repair_interval = std::min(2 * stream.repair_interval, max_repair_interval);
+  stream.repair_time = current_time + stream.repair_interval;
+  stream.pending_tunnels = collect_keys(context_.state.tunnels);
+}
+
 void SteeringPublisher::mark_tenant_tunnels(const std::string& tenant) {
   const auto& tunnels = context_.state.get_tunnels_by_name();
   for (auto entry = tunnels.lower_bound({tenant, ""});
        entry != tunnels.end() && entry->first.tenant == tenant; ++entry) {
+    update_digest(entry->second);
     mark_pending(tunnel_changes_, entry->second);
   }
 }
@@ -267,9 +295,13 @@ void SteeringPublisher::watch_tables() {
       state.retired_vnis.add_listener([this](Vni vni, const auto*, const auto* current) {
         if (current != nullptr) mark_pending(network_changes_, vni);
       }));
-  watch_table(state.tunnels, [this](TunnelIndex index) { mark_pending(tunnel_changes_, index); });
+  watch_table(state.tunnels, [this](TunnelIndex index) {
+    update_digest(index);
+    mark_pending(tunnel_changes_, index);
+  });
   // Only placements change often enough for other groups to notice the cost.
   watch_table(state.placements, [this](TunnelIndex index) {
+    update_digest(index);
     if (const proto::NetworkRecord* network = find_tunnel_network(context_.state, index)) {
       mark_pending(tunnel_changes_, index, &network->frontend_group());
     }
@@ -346,6 +378,9 @@ void SteeringPublisher::handle_subscription(const IncarnationId& frontend,
            messages.front().steering_update().sequence_number() <= subscription.sequence_number()) {
       messages.pop_front();
       stream.resend_time = context_.loop.get_time() + resend_timeout;
+    }
+    if (subscription.is_periodic() && subscription.target_digest() != 0) {
+      compare_digest(subscription, stream);
     }
   }
   send_updates(frontend, stream);

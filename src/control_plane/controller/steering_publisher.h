@@ -6,6 +6,7 @@
 #include <deque>
 #include <map>
 
+#include "control_plane/controller/target_digests.h"
 #include "control_plane/store/controller_context.h"
 #include "control_plane/store/history_marks.h"
 
@@ -24,6 +25,10 @@ class SteeringPublisher {
   // A front end that has been silent for this long gets a new stream when it returns. If its table
   // was complete at most this long ago, a new stream names only the entries that changed since.
   static constexpr Duration stream_timeout = 10s;
+  // A front end gets every tunnel again once its digest has differed in the same way for this long.
+  // The differences of moves and failovers end sooner. The interval doubles while it lasts.
+  static constexpr Duration min_repair_interval = 2s;
+  static constexpr Duration max_repair_interval = 1min;
 
   // Heartbeats have the result of get_rank.
   explicit SteeringPublisher(
@@ -54,6 +59,10 @@ class SteeringPublisher {
     // Pending tunnels take turns, so that those with changing routes cannot starve the others.
     TunnelIndex next_tunnel_index = 0;
 
+    std::uint64_t digest_difference = 0;
+    Duration repair_interval = min_repair_interval;
+    TimePoint repair_time;
+
     [[nodiscard]] bool has_pending_entries() const;
     [[nodiscard]] bool can_send_update() const;
   };
@@ -74,6 +83,8 @@ class SteeringPublisher {
   template <typename Key>
   void mark_pending(ChangeHistory<Key>& history, const Key& key,
                     const std::string* group = nullptr);
+  void update_digest(TunnelIndex index);
+  void compare_digest(const proto::SteeringSubscription& subscription, Stream& stream);
   void mark_tenant_tunnels(const std::string& tenant);
   void mark_ended_extra_rates();
   void remove_expired_state();
@@ -98,6 +109,7 @@ class SteeringPublisher {
   ChangeHistory<OwnerId> owner_changes_{&Stream::pending_owners};
   ChangeHistory<Vni> network_changes_{&Stream::pending_vnis};
   ChangeHistory<TunnelIndex> tunnel_changes_{&Stream::pending_tunnels};
+  TargetDigests target_digests_;
   Revision history_revision_ = context_.state.get_revision();
   Revision next_history_revision_ = history_revision_;
   WallTime extra_rate_check_time_ = context_.loop.get_wall_time();

@@ -58,6 +58,8 @@ TimePoint Forwarder::finish_iteration(TimePoint current_time) {
     reported_silent_owners_ = node_links_.get_silent_owners();
     events_.silent_owners = reported_silent_owners_;
     events_.failed_owners = table_.list_unconfirmed_failures();
+    events_.target_digest = table_.get_target_digest();
+    events_.unpublished_targets = table_.take_unpublished_targets();
     events_.link_losses = node_links_.list_link_losses();
     events_.edge_input = std::exchange(edge_input_, {});
     events_.node_count = node_links_.count_expected_nodes(table_);

@@ -24,7 +24,9 @@ struct ForwarderEvents {
   // Set when a FrontendStatus is due. A front end whose packet thread hangs thus falls silent.
   std::optional<std::set<OwnerId>> silent_owners;
   // Set together with silent_owners.
-  std::vector<OwnerId> failed_owners;  // As in SteeringSubscription.
+  std::vector<OwnerId> failed_owners;                    // As in SteeringSubscription.
+  std::uint64_t target_digest = 0;                       // Likewise.
+  std::vector<proto::TunnelTarget> unpublished_targets;  // See SteeringTable.
   std::vector<proto::LinkLoss> link_losses;
   EdgeInput edge_input;
   TrafficCount received_count;

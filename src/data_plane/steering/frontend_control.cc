@@ -70,6 +70,13 @@ void FrontendControl::handle_events(ForwarderEvents events) {
     for (const OwnerId& owner : events.failed_owners) {
       *subscription_.add_failed_owners() = to_proto(owner);
     }
+    subscription_.set_target_digest(events.target_digest);
+  }
+  if (!events.unpublished_targets.empty()) {
+    proto::ControlMessage message;
+    message.mutable_steer_acknowledgement()->mutable_targets()->Add(
+        events.unpublished_targets.begin(), events.unpublished_targets.end());
+    transport_.send_to_controllers(message);
   }
   for (auto& [controller, acknowledgement] : events.acknowledgements) {
     proto::ControlMessage message;

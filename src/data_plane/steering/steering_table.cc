@@ -172,6 +172,9 @@ void SteeringTable::set_placement(Tunnel& tunnel, const proto::SteeringTunnel& m
   if (tunnel.epoch == 0) return;
   std::optional<LinkMemberId> standby;
   if (target.epoch() < tunnel.epoch) {
+    proto::TunnelTarget& unpublished_target = unpublished_targets_.emplace_back(target);
+    unpublished_target.set_epoch(tunnel.epoch);
+    *unpublished_target.mutable_worker() = to_proto(tunnel.worker);
     // A new publisher may lag behind the one that named the present standby.
     if (!message.is_target_active() || tunnel.is_published) return;
     standby = tunnel.published_worker;
@@ -203,13 +206,14 @@ void SteeringTable::add_routes(Tunnel& tunnel, std::vector<IpPrefix> prefixes,
 void SteeringTable::set_target(Tunnel& tunnel, const proto::TunnelTarget& target) {
   const TunnelIndex index = target.tunnel_index();
   const std::optional<LinkMemberId> previous_worker = find_worker(index);
-  remove_from_owner(tunnel);
+  remove_from_owner(index, tunnel);
 
   const WorkerId worker = to_worker_id(target.worker());
   tunnel.epoch = target.epoch();
   tunnel.worker = worker;
   tunnel.is_published = false;
   ++tunnel_counts_[worker.owner];
+  target_digest_ ^= make_tenure_id(worker, index, tunnel.epoch);
   workers_.set_target(index, make_link_member_id(worker), tunnel.published_worker);
   if (previous_worker && previous_worker != find_worker(index)) {
     listener_.handle_tunnel_switched(index, tunnel.epoch, *previous_worker);
@@ -252,7 +256,7 @@ void SteeringTable::remove_tunnel(TunnelIndex tunnel_index) {
   remove_routes(tunnel_index, iterator->second);
   remove_learned_routes(tunnel_index, iterator->second);
   commit_network(iterator->second.commitment.vni);
-  remove_from_owner(iterator->second);
+  remove_from_owner(tunnel_index, iterator->second);
   workers_.set_target(tunnel_index, std::nullopt);
   if (mirror_ != nullptr) mirror_->set_commitment(tunnel_index, nullptr);
   network_uids_[tunnel_index] = 0;
@@ -280,8 +284,9 @@ void SteeringTable::commit_network(Vni vni) {
   if (!network.is_configured() && !network.has_routes()) networks_.erase(entry);
 }
 
-void SteeringTable::remove_from_owner(const Tunnel& tunnel) {
+void SteeringTable::remove_from_owner(TunnelIndex tunnel_index, const Tunnel& tunnel) {
   if (tunnel.epoch == 0) return;
+  target_digest_ ^= make_tenure_id(tunnel.worker, tunnel_index, tunnel.epoch);
   if (--tunnel_counts_[tunnel.worker.owner] == 0) tunnel_counts_.erase(tunnel.worker.owner);
 }
 

@@ -14,6 +14,7 @@
 #include "data_plane/steering/tenant_network.h"
 #include "data_plane/steering/worker_table.h"
 #include "proto/steering.pb.h"
+#include "shared/common/tenure.h"
 
 namespace ipsecgw {
 
@@ -50,6 +51,14 @@ class SteeringTable {
   void fail_node(const OwnerId& owner);
   // Returns the owners of fail_node() that the updates still name.
   [[nodiscard]] std::vector<OwnerId> list_unconfirmed_failures() const;
+
+  // Returns SteeringSubscription.target_digest.
+  [[nodiscard]] std::uint64_t get_target_digest() const { return target_digest_; }
+  // Returns the targets that have outranked an update's since the last call. Their author may have
+  // failed, so that only this table knows of their epochs.
+  [[nodiscard]] std::vector<proto::TunnelTarget> take_unpublished_targets() {
+    return std::exchange(unpublished_targets_, {});
+  }
 
   // Whether any stream has been complete.
   [[nodiscard]] bool is_complete() const { return complete_stream_number_ != 0; }
@@ -125,7 +134,7 @@ class SteeringTable {
   void remove_routes(TunnelIndex tunnel_index, Tunnel& tunnel);
   void remove_learned_routes(TunnelIndex tunnel_index, Tunnel& tunnel);
   void commit_network(Vni vni);
-  void remove_from_owner(const Tunnel& tunnel);
+  void remove_from_owner(TunnelIndex tunnel_index, const Tunnel& tunnel);
   void remove_entries_of_earlier_streams();
 
   Listener& listener_;
@@ -141,6 +150,8 @@ class SteeringTable {
   absl::flat_hash_map<OwnerId, std::size_t> tunnel_counts_;  // Without zeros.
   std::vector<NetworkUid> network_uids_;  // By tunnel index, because each ESP packet needs one.
   WorkerTable workers_;
+  std::uint64_t target_digest_ = 0;
+  std::vector<proto::TunnelTarget> unpublished_targets_;
 };
 
 }  // namespace ipsecgw
