@@ -78,5 +78,5 @@ A first version let the check leave before the tunnel was steered. It overtook a
 
 - The witness quorum is one register for each owner. The ledger's own model checks that.
 - A recovery that keeps its lineage, and a controller that replaces a recovered record by its own newer one. `successor.pml` shows that no SA set can repeat a counter.
-- A recovery can start while the old owner still runs, and the device then hears from two chains. That repeats no counter, but the device may have to reconnect.
+- A recovery can start while the old owner still runs. That repeats no counter. [Two quorums](session-quorums.md) keep the device from hearing both chains.
 - A response to a liveness check changes no key and needs no commit. A deleted tunnel has no owner, so its last exchanges are committed only in the controllers' mirrors.

@@ -9,6 +9,7 @@
 #include "simulator/outside_link_faults.h"
 #include "simulator/prefix_run.h"
 #include "simulator/site_faults.h"
+#include "simulator/split_run.h"
 #include "simulator/store_outage_run.h"
 #include "simulator/store_rollbacks.h"
 #include "simulator/takeover_runs.h"
@@ -200,6 +201,11 @@ RunResult run_seed(std::uint64_t seed, bool is_verbose) {
     ClusterOptions options = sample_cluster_options(seed, /*is_redundant=*/true);
     options.is_verbose = is_verbose;
     return run_with_witness_losses(options);
+  }
+  if (seed % 32 == 17) {
+    ClusterOptions options = sample_cluster_options(seed, /*is_redundant=*/true);
+    options.is_verbose = is_verbose;
+    return run_with_split(options);
   }
   if (seed % 32 == 11) return run_with_zone_loss(seed, is_verbose);
   if (seed % 16 == 13) {

@@ -147,8 +147,10 @@ Duration ControllerMonitor::get_store_silence_duration(const IncarnationId& cont
 
 void ControllerMonitor::check_store() {
   store_check_start_time_ = liveness_.get_observed_time();
-  context_.store.probe_watch(scope_.bind_callback([this](bool is_synchronized) {
+  const TimePoint start_time = context_.loop.get_time();
+  context_.store.probe_watch(scope_.bind_callback([this, start_time](bool is_synchronized) {
     context_.is_store_reachable = is_synchronized;
+    if (is_synchronized) synchronization_time_ = start_time;
     store_check_start_time_.reset();
     store_check_timer_.start_once(store_check_interval, [this] { check_store(); });
   }));

@@ -38,6 +38,8 @@ class ControllerMonitor {
 
   // Whether the store has been unreachable for longer than an election of its leader takes.
   [[nodiscard]] bool has_lost_store() const;
+  // Returns the start of the latest probe that has found the mirror synchronized with the store.
+  [[nodiscard]] TimePoint get_synchronization_time() const { return synchronization_time_; }
   // Of controllers that do not hear each other, those with the highest rank serve the tunnels. It
   // is higher with the store, and then with more connections.
   [[nodiscard]] std::uint32_t get_rank() const;
@@ -86,6 +88,7 @@ class ControllerMonitor {
   std::optional<Duration> frontend_contact_time_;
   std::optional<Interval> outranked_interval_;  // Of the latest run of such reports.
   std::optional<Duration> store_check_start_time_;
+  TimePoint synchronization_time_ = TimePoint::min();
   Timer store_check_timer_;
   CallbackScope scope_;
 };

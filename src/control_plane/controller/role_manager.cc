@@ -40,11 +40,16 @@ void RoleManager::handle_message(const Member& sender, const proto::ControlMessa
   if (message.has_steering_subscription()) {
     return monitor_.handle_subscription(message.steering_subscription());
   }
+  if (message.has_node_status()) quorums_.record_node_contact(message.node_status().node().name());
+  if (message.has_frontend_status()) {
+    quorums_.record_frontend_contact(message.frontend_status().frontend().name());
+  }
   // A controller that does not hear this one has taken its shards for that reason alone.
   if (!message.has_controller_heartbeat() ||
       !monitor_.handle_heartbeat(sender.incarnation, message.controller_heartbeat())) {
     return;
   }
+  quorums_.record_controller_contact(sender.incarnation);
   for (const proto::ShardGrants& grants : message.controller_heartbeat().shard_grants()) {
     const IncarnationId holder = to_incarnation_id(grants.holder());
     for (int index = 0; index < std::min(grants.shard_indexes_size(), grants.terms_size());
@@ -58,6 +63,7 @@ void RoleManager::handle_message(const Member& sender, const proto::ControlMessa
 
 void RoleManager::handle_tick() {
   monitor_.handle_tick();
+  quorums_.update_quorum_times(monitor_.get_synchronization_time());
   backoff_.remove_expired_entries(context_.loop.get_time());
   update_dedication();
   const Connections connections = monitor_.list_connections();

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "control_plane/controller/controller_monitor.h"
+#include "control_plane/controller/quorum_tracker.h"
 #include "control_plane/controller/scheduler_lease.h"
 #include "control_plane/controller/takeover_backoff.h"
 
@@ -69,6 +70,7 @@ class RoleManager {
   RoleOptions options_;
   Listener& listener_;
   ControllerMonitor monitor_;
+  QuorumTracker quorums_{context_, options_.failure_timeout, options_.controller_count};
   SchedulerLease scheduler_lease_;
   TakeoverBackoff backoff_;
   std::bitset<shard_count> running_shards_;

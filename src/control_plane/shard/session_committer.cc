@@ -122,7 +122,8 @@ void SessionCommitter::find_missing_record(const TunnelContext& context) {
            absl::c_linear_search(search_->lacking_workers, worker);
   });
   for (const WorkerId& worker : holders) request_record(context, worker, record_id);
-  if (!holders.empty() || context.current_time < search_->start_time + missing_record_timeout) {
+  if (!holders.empty() || context.current_time < search_->start_time + missing_record_timeout ||
+      !poll_recovery_quorum(context, search_->start_time)) {
     return;
   }
   if (!std::exchange(has_lost_record_, true)) {
@@ -143,7 +144,7 @@ void SessionCommitter::handle_status(const TunnelContext& context,
   if (status.phase() != proto::TUNNEL_PHASE_ACTIVE || status.sa_set_version() < owner_.version) {
     return;
   }
-  if (owner_.record_id != status.record_id()) owner_.is_record_unreadable = false;
+  if (owner_.record_id != status.record_id()) owner_.is_record_unusable = false;
   owner_.lineage = status.lineage();
   owner_.version = status.sa_set_version();
   owner_.record_id = status.record_id();
@@ -173,10 +174,37 @@ void SessionCommitter::handle_record_response(const TunnelContext& context,
     if (is_found) return offer_record(context, *record);
     search_->lacking_workers.push_back(to_worker_id(response.request().worker()));
   } else if (is_found) {
-    context.services.sessions.publish_record(context.index, std::move(*record));
+    adopt_owner_record(context, std::move(*record));
   } else if (!response.encrypted_record().empty()) {
-    owner_.is_record_unreadable = true;
+    owner_.is_record_unusable = true;
   }
+}
+
+// An owner that starts a lineage selects the highest version that it was offered. That may be a
+// proposal which was never committed, while the former lineage committed other records.
+void SessionCommitter::adopt_owner_record(const TunnelContext& context,
+                                          proto::SessionRecord record) {
+  if (record.lineage() != owner_.lineage) {
+    if (!poll_recovery_permission(context, owner_.lineage)) return;
+    if (record.commit_count() != 0 && record.commit_count() <= context.session.commit_count()) {
+      owner_.is_record_unusable = true;
+      owner_.mirrored_record_id = context.session.state_id();
+      return;
+    }
+  }
+  context.services.sessions.publish_record(context.index, std::move(record));
+}
+
+bool SessionCommitter::poll_recovery_permission(const TunnelContext& context, TenureId lineage) {
+  if (std::exchange(recovery_lineage_, lineage) != lineage) {
+    recovery_start_time_ = context.current_time;
+  }
+  return poll_recovery_quorum(context, recovery_start_time_);
+}
+
+bool SessionCommitter::poll_recovery_quorum(const TunnelContext& context, TimePoint time) const {
+  return handshake_time_ >= time ||
+         context.services.recovery_waiters.poll_quorum(context.index, time);
 }
 
 bool SessionCommitter::is_record_confirmed(const TunnelRecords& records) const {
@@ -185,7 +213,7 @@ bool SessionCommitter::is_record_confirmed(const TunnelRecords& records) const {
 
 bool SessionCommitter::is_mirror_outdated(const TunnelRecords& records) const {
   return owner_.version > records.session.sa_set_version() &&
-         owner_.record_id != get_proposed_id() && !owner_.is_record_unreadable;
+         owner_.record_id != get_proposed_id() && !owner_.is_record_unusable;
 }
 
 // A status from before the mirror's last change proves nothing. Two controllers would otherwise
@@ -193,7 +221,7 @@ bool SessionCommitter::is_mirror_outdated(const TunnelRecords& records) const {
 bool SessionCommitter::is_owner_outdated(const TunnelRecords& records) const {
   return owner_.phase == proto::TUNNEL_PHASE_ACTIVE && !is_record_confirmed(records) &&
          owner_.mirrored_record_id == records.session.state_id() &&
-         (owner_.version <= records.session.sa_set_version() || owner_.is_record_unreadable);
+         (owner_.version <= records.session.sa_set_version() || owner_.is_record_unusable);
 }
 
 }  // namespace ipsecgw

@@ -33,6 +33,11 @@ class SessionCommitter {
     return proposal_ && proposal_->is_copy_finished ? &proposal_->sa_set : nullptr;
   }
   void drop_proposal() { proposal_.reset(); }
+  // Whether the owner refuses the proposal for its version, because it has a record with a higher.
+  [[nodiscard]] bool is_proposal_outranked() const {
+    return proposal_ && owner_.record_id != get_proposed_id() &&
+           proposal_->record.sa_set_version() <= owner_.version;
+  }
 
   // Forgets what an earlier owner has reported. It precedes the queries below.
   void track_placement(const TunnelRecords& records);
@@ -55,6 +60,11 @@ class SessionCommitter {
   [[nodiscard]] bool take_record_loss() {
     return owner_.phase == proto::TUNNEL_PHASE_ACTIVE && std::exchange(has_lost_record_, false);
   }
+  // Returns whether lineage may continue from a record of another lineage. The other side of a
+  // partition may still be continuing that one, until a recovery quorum has been heard.
+  [[nodiscard]] bool poll_recovery_permission(const TunnelContext& context, TenureId lineage);
+  // A device that has authenticated a handshake with this side needs no session of the other.
+  void record_handshake(TimePoint current_time) { handshake_time_ = current_time; }
   // Returns zero until the owner is active.
   [[nodiscard]] TenureId get_owner_lineage() const { return owner_.lineage; }
   // The owner accepts no record at or below this version.
@@ -70,7 +80,7 @@ class SessionCommitter {
     std::uint64_t record_id = 0;
     std::uint64_t mirrored_record_id = 0;  // The mirror's, when it reported record_id.
     std::uint64_t missing_record_id = 0;
-    bool is_record_unreadable = false;
+    bool is_record_unusable = false;
   };
 
   struct Proposal {
@@ -91,8 +101,13 @@ class SessionCommitter {
   [[nodiscard]] TimePoint advance_proposal(const TunnelContext& context);
   [[nodiscard]] TimePoint advance_search(const TunnelContext& context);
   void find_missing_record(const TunnelContext& context);
+  void adopt_owner_record(const TunnelContext& context, proto::SessionRecord record);
+  [[nodiscard]] bool poll_recovery_quorum(const TunnelContext& context, TimePoint time) const;
 
   Owner owner_;
+  std::optional<TenureId> recovery_lineage_;
+  TimePoint recovery_start_time_;  // Of the first request for recovery_lineage_.
+  TimePoint handshake_time_ = TimePoint::min();
   bool has_lost_record_ = false;
   std::unique_ptr<Proposal> proposal_;
   std::unique_ptr<Search> search_;

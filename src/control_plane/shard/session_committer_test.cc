@@ -188,6 +188,64 @@ TEST_F(SessionCommitterTest, PeerThatIsUnreachableAfterACrashKeepsItsIkeSa) {
   EXPECT_EQ(peer.count_events(EventKind::ike_sa_established), 1);
 }
 
+TEST_F(SessionCommitterTest, UnstoredResponseWaitsForACommitQuorum) {
+  cut_off_store(0);
+  controllers[0]->context.commit_quorum_time = loop.get_time() - 1ms;
+  peer.rekey_child();
+  loop.run_for(10s);
+  ASSERT_EQ(peer.count_events(EventKind::child_rekeyed), 0);
+
+  controllers[0]->context.commit_quorum_time = TimePoint::max();
+  controllers[0]->host->set_peers({});
+  loop.run_for(100ms);
+
+  EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), 1);
+}
+
+TEST_F(SessionCommitterTest, RecoveryWaitsForARecoveryQuorum) {
+  controllers[0]->context.recovery_quorum_time = TimePoint::min();
+  peer.received_datagrams.clear();
+  fail_node(0);
+  set_owner_state(0, proto::OWNER_STATE_LOST);
+  loop.run_for(1s);
+  peer.run_step(&ike::Session::check_liveness);
+  loop.run_for(20s);
+  ASSERT_THAT(peer.received_datagrams, ::testing::IsEmpty());
+
+  controllers[0]->context.recovery_quorum_time = TimePoint::max();
+  controllers[0]->host->set_peers({});
+
+  EXPECT_TRUE(loop.run_until([&] { return have_same_child(1, peer); }, 10s));
+}
+
+TEST_F(SessionCommitterTest, DeviceReconnectsWithoutARecoveryQuorum) {
+  controllers[0]->context.recovery_quorum_time = TimePoint::min();
+  fail_node(0);
+  set_owner_state(0, proto::OWNER_STATE_LOST);
+  loop.run_for(1s);
+
+  peer.session = ike::Session();
+  peer.start_handshake();
+
+  EXPECT_TRUE(loop.run_until([&] { return have_same_child(1, peer); }, 10s));
+}
+
+TEST_F(SessionCommitterTest, LostRecordIsReplacedOnlyWithARecoveryQuorum) {
+  rekey_without_store();
+  fail_node(0);
+  seal_node(0);
+  replace_controller();
+  controllers.back()->context.recovery_quorum_time = TimePoint::min();
+  loop.run_for(5s);
+  ASSERT_NE(nodes[1].tunnels[1].missing_record_id, 0);
+
+  controllers.back()->context.recovery_quorum_time = TimePoint::max();
+  controllers.back()->host->set_peers({});
+  loop.run_for(5s);
+
+  EXPECT_EQ(nodes[1].tunnels[1].phase, proto::TUNNEL_PHASE_ACTIVE);
+}
+
 TEST_F(SessionCommitterTest, ChildThatThePeerReplacedInALostRecordIsReplaced) {
   loop.run_for(40s);  // Until then, the peer might lack the response that created the child.
   rekey_without_store();

@@ -233,6 +233,7 @@ Expected<SessionUpdate> create_session_update(const TunnelContext& context,
   record.set_policy_revision(metadata.policy_revision);
   record.set_frontend_group(metadata.frontend_group);
   record.set_lineage(metadata.lineage);
+  record.set_commit_count(context.session.commit_count() + 1);
   record.set_reset_count(metadata.reset_count);
   record.set_handshake_revision(metadata.handshake_revision);
   record.set_encrypted_state(

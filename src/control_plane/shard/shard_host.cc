@@ -514,6 +514,8 @@ void ShardHost::start_first_audit() { implementation_->start_first_audit(); }
 void ShardHost::set_peers(const std::set<IncarnationId>& peers) {
   implementation_->get_services().placements.set_peers(peers);
   implementation_->get_services().sessions.set_peers(peers);
+  implementation_->get_services().commit_waiters.schedule_ready_tunnels();
+  implementation_->get_services().recovery_waiters.schedule_ready_tunnels();
 }
 
 void ShardHost::handle_message(const Member& sender, const proto::ControlMessage& message) {

@@ -35,6 +35,7 @@ class ShardHost {
   void schedule_unconverged_tunnels();
 
   // Names the other controllers, which get every placement and session that this one publishes.
+  // Call it after each change of the context's quorum times too.
   void set_peers(const std::set<IncarnationId>& peers);
 
   // Handles TunnelStatuses, NodeStatus, SteerAcknowledgement, route table requests, IkeDatagram and

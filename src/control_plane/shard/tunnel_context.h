@@ -11,6 +11,7 @@
 #include "control_plane/shard/network_index.h"
 #include "control_plane/shard/pacing.h"
 #include "control_plane/shard/placement_index.h"
+#include "control_plane/shard/quorum_waiters.h"
 #include "control_plane/shard/record_replicator.h"
 #include "control_plane/shard/shard_telemetry.h"
 #include "control_plane/shard/timeout_pacer.h"
@@ -55,6 +56,8 @@ struct ShardServices {
   BgpPolicies bgp_policies;
   CommandOutbox outbox;
   WorkQueue work_queue;
+  QuorumWaiters commit_waiters{controller.commit_quorum_time, work_queue};
+  QuorumWaiters recovery_waiters{controller.recovery_quorum_time, work_queue};
   MoveLimiter move_limiter{controller.loop, work_queue};
   TimeoutPacer ike_timeout_pacer{controller.loop, work_queue, ike_timeout_interval};
   Pacer liveness_pacer{liveness_check_interval};

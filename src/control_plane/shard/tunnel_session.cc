@@ -60,6 +60,7 @@ bool TunnelSession::handle_message(const TunnelContext& context,
     return false;
   }
   last_ingress_frontend_ = to_incarnation_id(message.datagram().frontend());
+  if (!message.half_open_sa().empty()) committer_.record_handshake(context.current_time);
   step->is_message = true;
   if (!step->may_be_liveness_check || !is_idle(context)) {
     queue_step(context, std::move(*step));
@@ -74,7 +75,7 @@ bool TunnelSession::handle_message(const TunnelContext& context,
 
 bool TunnelSession::is_idle(const TunnelContext& context) const {
   return session_ && queued_steps_.empty() && !unapplied_effects_ && !probe_ &&
-         !is_output_delayed() && !context.tunnel.record.is_deleted() &&
+         !is_output_delayed() && !context.tunnel.record.is_deleted() && !needs_recovery(context) &&
          base_record_id_ == context.session.state_id() && committer_.is_record_confirmed(context) &&
          policy_revision_ >= context.services.networks.get_policy_revision(context);
 }
@@ -174,7 +175,17 @@ TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is
   track_record(context);
   if (base_record_id_ != context.session.state_id()) return no_deadline;  // A step is running.
   if (committer_.is_mirror_outdated(context)) return committer_.reconcile_records(context);
-  if (committer_.is_owner_outdated(context)) request_commit(context);
+  if (needs_recovery(context) &&
+      !committer_.poll_recovery_permission(context, get_current_lineage(context))) {
+    return no_deadline;
+  }
+  if (committer_.is_owner_outdated(context)) {
+    if (committer_.is_proposal_outranked()) {
+      committer_.drop_proposal();
+      uncommitted_record_id_.reset();
+    }
+    request_commit(context);
+  }
   const bool may_use_children = is_sa_set_installed && (context.tunnel.record.is_deleted() ||
                                                         committer_.is_record_confirmed(context));
   queue_lost_child_removal(context);
@@ -426,6 +437,7 @@ void TunnelSession::track_record(const TunnelContext& context) {
   const bool is_own_record = record_id != 0 && record_id == committer_.get_proposed_id();
   if (!is_own_record && is_step_running_) return;  // Its end reconciles the tunnel again.
   base_record_id_ = record_id;
+  base_record_time_ = context.current_time;
   committer_.drop_proposal();
   if (is_own_record && uncommitted_record_id_ != record_id) return;
   uncommitted_record_id_.reset();
@@ -455,13 +467,19 @@ void TunnelSession::restore_session(const TunnelContext& context) {
   lineage_ = context.session.lineage();
 }
 
+TenureId TunnelSession::get_current_lineage(const TunnelContext& context) const {
+  const TenureId lineage = committer_.get_owner_lineage();
+  return lineage != 0 ? lineage : context.get_child_origin().lineage;
+}
+
+bool TunnelSession::needs_recovery(const TunnelContext& context) const {
+  return !context.session.local_ike_spis().empty() && !context.tunnel.record.is_deleted() &&
+         get_current_lineage(context) != (session_ ? lineage_ : context.session.lineage());
+}
+
 void TunnelSession::track_lineage(const TunnelContext& context) {
-  TenureId lineage = committer_.get_owner_lineage();
-  if (lineage == 0) lineage = context.get_child_origin().lineage;
-  if (std::exchange(lineage_, lineage) != lineage && !context.session.local_ike_spis().empty() &&
-      !context.tunnel.record.is_deleted()) {
-    session_->mark_outdated();
-  }
+  if (needs_recovery(context)) session_->mark_outdated();
+  lineage_ = get_current_lineage(context);
 }
 
 void TunnelSession::request_commit(const TunnelContext& context) {
@@ -593,14 +611,17 @@ void TunnelSession::apply_effects(const TunnelContext& context, ike::Effects eff
 }
 
 bool TunnelSession::poll_store_wait(const TunnelContext& context) {
-  if (held_datagrams_.empty()) return false;
-  const ControllerContext& controller = context.services.controller;
-  if (!controller.is_store_reachable || controller.store.get_diagnosis().is_full ||
+  if (held_datagrams_.empty() ||
       !context.state.sessions.get_unstored_keys().contains(context.index)) {
     return false;
   }
-  if (!store_deadline_) store_deadline_ = context.current_time + store_timeout;
-  return context.current_time < *store_deadline_;
+  const ControllerContext& controller = context.services.controller;
+  if (controller.is_store_reachable && !controller.store.get_diagnosis().is_full) {
+    if (!store_deadline_) store_deadline_ = context.current_time + store_timeout;
+    if (context.current_time < *store_deadline_) return true;
+  }
+  // Otherwise the side of a partition that has the store may recover from an earlier record.
+  return !context.services.commit_waiters.poll_quorum(context.index, base_record_time_);
 }
 
 void TunnelSession::release_datagrams(const TunnelContext& context, bool is_sa_set_installed) {

@@ -98,12 +98,16 @@ class TunnelSession {
 
   void track_record(const TunnelContext& context);
   void restore_session(const TunnelContext& context);
-  // Marks the session as outdated if its owner has started a lineage.
+  // Returns the owner's lineage, or the one that it is expected to have.
+  [[nodiscard]] TenureId get_current_lineage(const TunnelContext& context) const;
+  // Whether the session has IKE SAs, and its owner has started a lineage since its last step.
+  [[nodiscard]] bool needs_recovery(const TunnelContext& context) const;
+  // Marks the session as outdated if it needs a recovery.
   void track_lineage(const TunnelContext& context);
   void propose_session(const TunnelContext& context);
   void run_step(const TunnelContext& context, Step step);
   void apply_effects(const TunnelContext& context, ike::Effects effects);
-  // Returns whether the held datagrams must wait for the store.
+  // Returns whether the held datagrams must wait for the store, or else for a commit quorum.
   [[nodiscard]] bool poll_store_wait(const TunnelContext& context);
   void release_datagrams(const TunnelContext& context, bool is_sa_set_installed);
   void send_datagram(const TunnelContext& context, const ike::Datagram& datagram) const;
@@ -119,6 +123,7 @@ class TunnelSession {
   std::optional<ike::Effects> unapplied_effects_;
 
   std::uint64_t base_record_id_ = 0;  // The mirror's record, from which session_ derives.
+  TimePoint base_record_time_;        // At which that record was first seen.
   std::optional<std::uint64_t> uncommitted_record_id_;  // Set while session_ is ahead of it.
   std::optional<Revision> uncommitted_handshake_revision_;
   Revision sa_init_revision_ = 0;  // Of the latest handshake. Another mirror may have been ahead.

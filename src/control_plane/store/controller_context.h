@@ -25,6 +25,9 @@ struct ControllerContext {
   // It is the scheduler of a large cluster, and leaves IKE to the others if enough of them run.
   bool is_dedicated_scheduler = false;
   Revision reported_revision = 0;  // The highest that another process says it has seen.
+  // The latest times since which it has heard each quorum of controller/quorum_tracker.h.
+  TimePoint commit_quorum_time = TimePoint::max();
+  TimePoint recovery_quorum_time = TimePoint::max();
   // Whether this controller has stopped hearing a member. It is for status reports only.
   std::function<bool(const IncarnationId&)> is_member_silent = [](const auto&) { return false; };
 

@@ -24,13 +24,17 @@ void SessionReplica::start_tenure() {
 }
 
 bool SessionReplica::add_candidate(const proto::SaSet& sa_set) {
-  if (sa_set.version() == 0 || get_record_name(sa_set) == installed_name_ ||
-      contains_record(others_, sa_set)) {
-    return false;
-  }
-  if (installed_name_.version == 0) {
+  if (sa_set.version() == 0) return false;
+  const SessionRecordName name = get_record_name(sa_set);
+  if (name == installed_name_ && sa_set.child_sas_size() <= installed_child_count_) return false;
+  if (name == installed_name_ || installed_name_.version == 0) {
     mark_installed(sa_set);
     return true;
+  }
+  if (const auto other = std::ranges::find(others_, name, get_record_name);
+      other != others_.end()) {
+    if (sa_set.child_sas_size() > other->child_sas_size()) *other = sa_set;
+    return false;
   }
   if (others_.size() == max_candidate_count) others_.erase(others_.begin());
   others_.push_back(sa_set);
@@ -89,6 +93,7 @@ std::string SessionReplica::find_encrypted_record(std::uint64_t record_id) const
 
 void SessionReplica::mark_installed(const proto::SaSet& sa_set) {
   installed_name_ = get_record_name(sa_set);
+  installed_child_count_ = sa_set.child_sas_size();
   encrypted_record_ = sa_set.encrypted_record();
 }
 

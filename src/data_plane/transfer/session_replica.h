@@ -22,7 +22,8 @@ class SessionReplica {
   [[nodiscard]] bool is_selected() const { return is_selected_; }
 
   // Returns true if sa_set is installed at once, because it is the worker's first. That keeps the
-  // key expansion out of the tunnel's pause.
+  // key expansion out of the tunnel's pause. A controller omits the child SAs of other lineages, so
+  // sa_set also replaces a set of the same record that has fewer.
   [[nodiscard]] bool add_candidate(const proto::SaSet& sa_set);
   // select_record() no longer waits for record_id.
   void abandon_record(std::uint64_t record_id) { abandoned_record_id_ = record_id; }
@@ -53,6 +54,7 @@ class SessionReplica {
   void mark_installed(const proto::SaSet& sa_set);
 
   SessionRecordName installed_name_;
+  int installed_child_count_ = 0;
   SessionRecordName published_name_;
   std::string encrypted_record_;      // The installed one.
   std::vector<proto::SaSet> others_;  // The candidates, or the record of the unfinished commit.

@@ -32,6 +32,19 @@ TEST(SessionReplicaTest, SelectsTheNewestCandidateWithoutAName) {
   EXPECT_EQ(replica.find_encrypted_record(20), "");
 }
 
+TEST(SessionReplicaTest, NextTenureGetsTheChildSasThatAnotherLineageOmitted) {
+  SessionReplica replica;
+  ASSERT_TRUE(replica.add_candidate(make_named_set(1, 10)));
+  ASSERT_FALSE(replica.select_record(0));
+  proto::SaSet complete_set = make_named_set(1, 10);
+  complete_set.add_child_sas();
+
+  replica.start_tenure();
+
+  EXPECT_TRUE(replica.add_candidate(complete_set));
+  EXPECT_FALSE(replica.add_candidate(make_named_set(1, 10)));
+}
+
 TEST(SessionReplicaTest, UnfinishedCommitExcludesAnotherAndIsACandidateOfTheNextTenure) {
   SessionReplica replica;
   ASSERT_TRUE(replica.add_candidate(make_named_set(1, 10)));
