@@ -49,6 +49,11 @@ The simulator found two more faults once the side with the store waited.
 - A tunnel that has lost its counters waits while there is no recovery quorum, until members return or are forgotten, or its device starts a handshake.
 - Without the store, most controllers and most nodes, the remaining tunnels forward but are not rekeyed.
 
+## If the histories differ anyway
+
+A crash can still lose a record whose message has left. An IKE SA whose request stays unanswered after a recovery used to answer the device's liveness checks until that request timed out, and the device's own timeout began only then.
+It now answers each check with that request. A device that was only unreachable answers it and continues, and one that is ahead gives the SA up.
+
 ## What remains
 
 - The two sides count different nodes if many have failed in a store outage and return on the other side. A controller that starts during a partition also counts the nodes that have joined since.

@@ -57,6 +57,27 @@ TEST(ControllerIsolationTest, KnownIssueNodeThatRestartsWithoutTheStoreIsSteered
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_new_owner), "has_new_owner");
 }
 
+// To the members, this looks like an outage of the controllers, during which they must forward.
+TEST(ControllerIsolationTest, KnownIssueMembersThatAreCutOffForwardADeletedTunnel) {
+  Simulation simulation({});
+  Cluster& cluster = simulation.cluster;
+  const TunnelId id = simulation.fleet.create_tunnel({});
+  simulation.wait_for_convergence();
+  const Processes controllers = list_processes(cluster.controllers);
+  std::ignore = add_two_way_fault(cluster.network,
+                                  {.sources = collect_addresses(controllers),
+                                   .destinations = collect_other_addresses(cluster, controllers),
+                                   .loss_ratio = 1});
+
+  simulation.fleet.delete_tunnel(id);
+  simulation.run_for(5s);
+
+  const proto::TunnelRecord* tunnel = cluster.store.get_state().tunnels.find_record(1);
+  ASSERT_TRUE(tunnel == nullptr || tunnel->is_deleted());
+  const SteeringTable& table = cluster.frontends.front().get_program()->get_forwarder().get_table();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(table.get_tunnel_count(), 0U), "get_tunnel_count");
+}
+
 TEST(ControllerIsolationTest, RestartedFrontendsTakeNoTableFromTheLastControllerIfItIsOutdated) {
   Simulation simulation({});
   Cluster& cluster = simulation.cluster;

@@ -66,6 +66,7 @@ void process_new_request(Transition& transition, IkeSa& sa, const Header& header
       header.exchange_type == ExchangeType::informational &&
       (sa.uses_mobike ? parse_payloads(chain).map(is_path_test).value_or(false)
                       : chain.first_type == PayloadType::none && chain.bytes.empty());
+  if (is_liveness_check && refuse_liveness_check(transition, sa, path)) return;
   transition.restart_liveness_timer(sa);
   if (sa.request && sa.request->transmission_count >= 3) ++sa.request->peer_request_count;
   confirm_children(transition, sa);

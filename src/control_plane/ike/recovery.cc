@@ -69,6 +69,16 @@ bool handle_missed_rekey(Transition& transition, IkeSa& sa, MessageId message_id
   return true;
 }
 
+// A check from another path is answered, which starts the probe of that path.
+bool refuse_liveness_check(Transition& transition, const IkeSa& sa, const Path& path) {
+  if (sa.recovery_phase != RecoveryPhase::unanswered || !sa.lifecycle.is_established() ||
+      !sa.request || (path != sa.path && path != sa.unverified_path)) {
+    return false;
+  }
+  transition.transmit_request_on_path(sa, path);
+  return true;
+}
+
 bool has_shared_ike_sa(const SessionState& state) {
   return std::ranges::any_of(state.ike_sas, [&](const IkeSa& sa) {
     return sa.lifecycle.is_usable() && !is_chain_unanswered(state, sa.chain_id);

@@ -188,6 +188,37 @@ TEST_F(SessionCommitterTest, PeerThatIsUnreachableAfterACrashKeepsItsIkeSa) {
   EXPECT_EQ(peer.count_events(EventKind::ike_sa_established), 1);
 }
 
+// It ignores the gateway's message ID, which a lost record has used, and answers no handshake.
+TEST_F(SessionCommitterTest, PeerThatIsAheadOfTheRecoveredRecordGetsNoLivenessResponse) {
+  delete_record(state.frontend_groups, std::string("default"));  // No handshake can start.
+  cut_off_store(0);
+  ASSERT_TRUE(loop.run_until([&] { return count_peer_responses() >= 2; }, 5min));
+  crash_cluster();
+  loop.run_for(10s);
+  peer.received_datagrams.clear();
+
+  peer.run_step(&ike::Session::check_liveness);
+  loop.run_for(10s);
+
+  ASSERT_FALSE(peer.received_datagrams.empty());
+  for (const ike::Datagram& datagram : peer.received_datagrams) {
+    EXPECT_FALSE(ike::parse_header(datagram.payload).value().is_response);
+  }
+}
+
+TEST_F(SessionCommitterTest, UnansweredIkeSaResumesAtThePeersLivenessCheck) {
+  delete_record(state.frontend_groups, std::string("default"));
+  peer.is_paused = true;
+  crash_cluster();
+  loop.run_for(40s);
+  peer.is_paused = false;
+
+  peer.run_step(&ike::Session::check_liveness);
+
+  EXPECT_TRUE(loop.run_until([&] { return have_same_child(1, peer); }, 10s));
+  EXPECT_EQ(peer.count_events(EventKind::ike_sa_established), 1);
+}
+
 TEST_F(SessionCommitterTest, UnstoredResponseWaitsForACommitQuorum) {
   cut_off_store(0);
   controllers[0]->context.commit_quorum_time = loop.get_time() - 1ms;

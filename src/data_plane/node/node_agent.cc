@@ -176,18 +176,23 @@ void NodeAgent::handle_commands(const IncarnationId& controller,
   std::map<WorkerIndex, WorkerCommands> batches;
   StandbyCopies& copies = owner_.standby_copies;
   proto::ControlMessage answer;
+  // The sender of a wipe may have lost the shard, whose holder then sends the copy again.
+  proto::ControlMessage wipes;
   for (const proto::AcquireCommand& command : commands.standbys()) {
     if (!accept_command(controller, command)) continue;
     if (std::optional<SharedRoutes> routes =
             route_cache_.fetch_routes(controller, command.spec())) {
+      const std::size_t previous_count = copies.get_count();
       copies.apply_command(command, std::move(*routes));
       proto::TunnelStatus status = copies.get_status(command);
       // A shard would answer the refusal of its wipe with the same wipe.
       const bool has_copy = status.sa_set_version() != 0 || !status.proposed_record_ids().empty();
       if (!command.has_sa_set() && has_copy) continue;
-      *answer.mutable_tunnel_statuses()->add_standbys() = std::move(status);
+      proto::ControlMessage& message = copies.get_count() < previous_count ? wipes : answer;
+      *message.mutable_tunnel_statuses()->add_standbys() = std::move(status);
     }
   }
+  if (wipes.has_tunnel_statuses()) transport_.send_to_controllers(wipes);
   for (const proto::AcquireCommand& command : commands.acquires()) {
     if (!accept_command(controller, command)) continue;
     if (std::optional<SharedRoutes> routes = route_cache_.resolve_routes(controller, command)) {

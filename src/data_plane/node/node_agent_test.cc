@@ -93,6 +93,29 @@ TEST_F(NodeAgentTest, FailedOwnerLeavesNoCountsToItsSuccessor) {
   EXPECT_FALSE(get_status(0).has_unstored_traffic());
 }
 
+TEST_F(NodeAgentTest, EveryControllerLearnsOfAWipedStandbyCopy) {
+  const auto holder = control_network.create_transport(loop, {{9, 9}, Role::controller});
+  std::vector<std::uint64_t> copy_versions;
+  holder->set_message_handler([&](const Member& /*sender*/, const proto::ControlMessage& message) {
+    for (const proto::TunnelStatus& status : message.tunnel_statuses().standbys()) {
+      copy_versions.push_back(status.sa_set_version());
+    }
+  });
+  proto::ControlMessage message;
+  proto::AcquireCommand& copy = *message.mutable_tunnel_commands()->add_standbys() = command;
+  *copy.mutable_worker() = to_proto(get_worker(1));
+  holder->send_message(nodes[1].get_incarnation(), message);
+  loop.run_for(settle_time);
+  ASSERT_EQ(nodes[1].get_standby_copy_count(), 1U);
+
+  copy.clear_sa_set();
+  send_message(get_worker(1).owner, message);
+  loop.run_for(settle_time);
+
+  ASSERT_EQ(nodes[1].get_standby_copy_count(), 0U);
+  EXPECT_EQ(copy_versions.back(), 0U);
+}
+
 TEST_F(NodeAgentTest, StatusHasTheDigestOfTheRunningTenures) {
   const auto get_tenure = [&](std::size_t node) {
     return make_tenure_id(get_worker(node), command.tunnel_index(), command.epoch());
