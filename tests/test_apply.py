@@ -46,6 +46,23 @@ def test_large_file_is_applied_once(cluster: Cluster, tmp_path: Path) -> None:
     assert list_changes(cluster) == expected_changes
 
 
+def test_order_of_the_entries_does_not_matter(cluster: Cluster, tmp_path: Path) -> None:
+    def write_tunnels(subnet_numbers: dict[str, int]) -> None:
+        path.write_text(yaml.safe_dump({"tunnels": [
+            {"tenant": "ordered", "name": name, "network": "prod", "peer_id": f"{name}.example",
+             "remote_prefixes": [f"10.7.{number}.0/24"], "committed_rate": "1mbit"}
+            for name, number in subnet_numbers.items()]}))
+
+    path = write_example(tmp_path, "ordered", 9150)
+    apply_file(cluster, path)
+    write_tunnels({"first": 1, "second": 2})
+    apply_file(cluster, path)
+    write_tunnels({"new": 1, "first": 2, "second": 3})  # Each takes the next one's prefix.
+
+    assert apply_file(cluster, f"{path} --dry-run") == (1, 2, 0)
+    assert apply_file(cluster, path) == (1, 2, 0)
+
+
 def test_prune_deletes_only_listed_kinds_of_mentioned_tenants(cluster: Cluster,
                                                               tmp_path: Path) -> None:
     apply_file(cluster, write_example(tmp_path, "bystander", 9101))

@@ -209,6 +209,19 @@ def test_manual_edit_is_not_discarded(tmp_path: Path) -> None:
     assert read_role_file(tmp_path, "n1", "node")["workers"] == 2
 
 
+@pytest.mark.parametrize("role, field", [("store", "members"), ("controller", "controllers"),
+                                         ("controller", "store_endpoints")])
+def test_manual_edit_of_an_endpoint_list_is_not_discarded(tmp_path: Path, role: str,
+                                                          field: str) -> None:
+    generate_files(tmp_path, load_inventory()).check_returncode()
+    endpoints = yaml.safe_dump(read_role_file(tmp_path, "c1", role)[field])
+    edit_role_file(tmp_path, "c1", role,
+                   {field: yaml.safe_load(endpoints.replace("10.0.0.12", "10.9.0.12"))})
+
+    assert f"gives it: {field};" in generate_files(tmp_path, load_inventory()).stderr
+    assert "10.9.0.12" in get_role_path(tmp_path, "c1", role).read_text()
+
+
 def test_manual_deletion_is_not_discarded(tmp_path: Path) -> None:
     generate_files(tmp_path, load_inventory()).check_returncode()
     path = get_role_path(tmp_path, "n1", "node")

@@ -4,15 +4,16 @@ import contextlib
 import itertools
 import json
 import shutil
+import sys
 from pathlib import Path
 
 import pytest
 
 from harness.cluster import IPSECGW, Cluster
 from harness.loopback_site import LoopbackSite
-from harness.process import run_command
+from harness.process import run_command, wait_until
 from harness.served_store import CrashPoint, ServedStore
-from harness.store import list_tenant_names, make_etcdctl_command
+from harness.store import STORE_MEMBERS, list_tenant_names, make_etcdctl_command
 from harness.wire_record import WireRecord
 
 
@@ -122,6 +123,59 @@ def test_removed_member_rejoins_only_with_empty_disk(new_cluster: Cluster,
     shutil.rmtree(store.get_data_directory("store-3"))
     store.start_processes("store-3")
     store.wait_for_voters()
+
+
+def test_controller_is_ready_after_removals_without_a_restart(
+        new_cluster: Cluster, resources: contextlib.ExitStack) -> None:
+    def list_unready_reasons() -> str:
+        return " ".join(new_cluster.run_json("cluster show")["unready_reasons"])
+
+    store = ServedStore(new_cluster, resources, member_count=4)
+    controllers = new_cluster.read_role_config("controller")["controllers"]
+    store.update_config("controller-1",
+                        controllers=[*controllers, controllers[0].split(":")[0] + ":1099"])
+    store.restart_processes("controller-1")
+    store.kill_processes("store-4")
+    store.wait_until_writable()
+    wait_until(lambda: "only 1 of 2 controllers" in (reasons := list_unready_reasons())
+               and "is unreachable" in reasons, "both losses are reported")
+
+    store.distribute_members(STORE_MEMBERS)
+    store.update_config("controller-1", controllers=controllers)
+
+    wait_until(lambda: not list_unready_reasons(), "the cluster is ready")
+
+
+@pytest.mark.parametrize("restarts_all", [False, True])
+def test_two_members_form_a_quorum_beside_a_slow_disk(
+        new_cluster: Cluster, resources: contextlib.ExitStack, tmp_path: Path,
+        restarts_all: bool) -> None:
+    store = ServedStore(new_cluster, resources)
+    delay_path = tmp_path / "sync-delay"
+    delay_path.write_bytes(bytes(8))
+    library = IPSECGW.parent.parent / "lib/ipsecgw/libipsecgw-sync-delay.so"
+    slow_prefix = ["env", f"LD_PRELOAD={library}", f"IPSECGW_SYNC_DELAY_FILE={delay_path}"]
+    store.kill_processes("store-1")
+    store.start_processes("store-1", command_prefix=slow_prefix)
+    store.wait_for_voters()
+    new_cluster.run_json("tenant create acknowledged")
+    store.kill_processes("controller-1")  # Without writes, every log becomes the same.
+    wait_until(lambda: len({report["revision"] for report in store.get_reports().values()}) == 1,
+               "the members have one revision")
+    with delay_path.open("r+b") as delay_file:
+        delay_file.write((10**9).to_bytes(8, sys.byteorder))
+
+    if restarts_all:
+        store.kill_processes(*STORE_MEMBERS)
+        store.start_processes("store-1", command_prefix=slow_prefix)
+        store.start_processes("store-2", "store-3")
+    else:
+        store.restart_processes("store-2")
+
+    store.wait_for_voters("store-2", "store-3")
+    store.start_processes("controller-1")
+    store.wait_until_writable()
+    assert "acknowledged" in list_tenant_names(new_cluster)
 
 
 @pytest.mark.parametrize("version", ["3.4.16", "3.8.0"])

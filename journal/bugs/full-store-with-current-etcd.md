@@ -16,4 +16,4 @@ Nested puts stay for the versions that accept them, because controllers and node
 **What was not tested.** No build of a current etcd was available. etcd 3.4.16 stood in for it, because it also refuses nested puts while its file is above the quota. With it, a store above its quota formed no quorum before the fix, and forms one now.
 It also refuses requests without a put, which a current etcd accepts, so the controllers' part is checked only against a model.
 
-**Tests.** `test_store_above_its_quota_starts_and_is_repaired`, whose start no longer depends on the version, and `QuotaBarrierTest`, with a model of both rules.
+**Tests.** `test_store_above_its_quota_starts_and_is_repaired`, whose start no longer depends on the version, and `QuotaBarrierTest` and `StoreThatRefusesEveryPutFailsProbesAndStillSynchronizes`, with a model of both rules.

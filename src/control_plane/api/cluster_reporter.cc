@@ -70,11 +70,10 @@ std::string describe_store_outage(const ClusterState& state) {
 
 }  // namespace
 
-ClusterReporter::ClusterReporter(EventLoop& loop, const ClusterState& state,
-                                 const LivenessTracker& liveness,
-                                 const FrontendUsageTracker& frontend_usage,
-                                 const EdgeMonitor& edge_monitor,
-                                 std::size_t configured_controller_count)
+ClusterReporter::ClusterReporter(
+    EventLoop& loop, const ClusterState& state, const LivenessTracker& liveness,
+    const FrontendUsageTracker& frontend_usage, const EdgeMonitor& edge_monitor,
+    std::reference_wrapper<const std::size_t> configured_controller_count)
     : state_(state),
       liveness_(liveness),
       frontend_usage_(frontend_usage),

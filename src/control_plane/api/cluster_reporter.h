@@ -35,7 +35,7 @@ class ClusterReporter {
   // The references must outlive this object.
   ClusterReporter(EventLoop& loop, const ClusterState& state, const LivenessTracker& liveness,
                   const FrontendUsageTracker& frontend_usage, const EdgeMonitor& edge_monitor,
-                  std::size_t configured_controller_count);
+                  std::reference_wrapper<const std::size_t> configured_controller_count);
 
   [[nodiscard]] nlohmann::json list_nodes() const;
   [[nodiscard]] nlohmann::json list_nodes(const std::set<std::string>& names) const;

@@ -7,8 +7,9 @@
 
 namespace ipsecgw {
 
-RedundancyReporter::RedundancyReporter(const ClusterState& state,
-                                       std::size_t configured_controller_count)
+RedundancyReporter::RedundancyReporter(
+    const ClusterState& state,
+    std::reference_wrapper<const std::size_t> configured_controller_count)
     : state_(state), configured_controller_count_(configured_controller_count) {
   subscription_ = state.assignments.watch_entries(
       [this](TunnelIndex /*index*/, const auto* previous, const auto* current) {

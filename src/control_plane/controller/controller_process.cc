@@ -9,6 +9,7 @@
 #include "control_plane/controller/gateway_authority_creator.h"
 #include "control_plane/controller/huge_page_heap.h"
 #include "control_plane/controller/mirror_transfer.h"
+#include "control_plane/controller/removal_watcher.h"
 #include "control_plane/controller/space_repair_finisher.h"
 #include "control_plane/controller/store_migrator.h"
 #include "control_plane/controller/tie_breaker_socket.h"
@@ -175,6 +176,7 @@ class ControllerProcess {
     };
     start_witness();
     authority_creator_.emplace(*context_);
+    removal_watcher_.emplace(config_, *context_, *store_);
     repair_finisher_.emplace(loop_, *store_, config_);
     if (has_earlier_incarnation_ || store_->has_every_member_answered()) return start_api();
     survey_.emplace(loop_, *store_, state_, connection_deadline - loop_.get_time(), [this] {
@@ -259,6 +261,7 @@ class ControllerProcess {
   std::optional<Controller> controller_;
   std::optional<GatewayAuthorityCreator> authority_creator_;
   std::optional<SpaceRepairFinisher> repair_finisher_;
+  std::optional<RemovalWatcher> removal_watcher_;
   std::shared_ptr<void> tie_breaker_;
   std::shared_ptr<void> service_;
 };

@@ -28,6 +28,7 @@ struct ControllerConfig {
   std::optional<std::filesystem::path> frontend_journal_directory;  // See FrontendJournal.
   ProvisionerCommands provisioner;
   PeerAddressRules peer_address_rules;
+  std::filesystem::path role_file;  // See RemovalWatcher. read_controller_config() leaves it empty.
 };
 
 // Leaves other fields unread.

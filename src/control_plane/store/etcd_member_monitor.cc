@@ -30,10 +30,16 @@ EtcdMemberMonitor::EtcdMemberMonitor(EventLoop& loop, EtcdConnection& connection
   poll_timer_.start_periodic(poll_interval, [this] { poll_members(); });
 }
 
+void EtcdMemberMonitor::set_expected_members(const std::vector<Endpoint>& endpoints) {
+  for (MemberStatus& member : members_) {
+    member.is_expected = std::ranges::count(endpoints, member.endpoint) > 0;
+  }
+}
+
 std::string EtcdMemberMonitor::describe_faults() const {
   std::vector<std::string> faults;
   for (const MemberStatus& member : members_) {
-    if (member.fault.empty()) continue;
+    if (member.fault.empty() || !member.is_expected) continue;
     faults.push_back(fmt::format("store member {} {}", member.endpoint.to_string(), member.fault));
   }
   return fmt::format("{}", fmt::join(faults, "; "));

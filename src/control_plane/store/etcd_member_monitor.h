@@ -14,7 +14,8 @@ class EtcdMemberMonitor {
   EtcdMemberMonitor(EventLoop& loop, EtcdConnection& connection,
                     const std::vector<Endpoint>& endpoints);
 
-  // Names each member that is not known to vote. Empty if every member votes.
+  void set_expected_members(const std::vector<Endpoint>& endpoints);
+  // Names each expected member that is not known to vote. Empty if every member votes.
   [[nodiscard]] std::string describe_faults() const;
 
  private:
@@ -22,6 +23,7 @@ class EtcdMemberMonitor {
     Endpoint endpoint;
     std::string_view fault;
     bool is_call_pending = false;
+    bool is_expected = true;
   };
 
   void poll_members();

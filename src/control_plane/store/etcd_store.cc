@@ -54,15 +54,16 @@ struct Attempts {
 
 class EtcdStore final : public ReplicatedStore {
  public:
-  EtcdStore(EventLoop& loop, RandomSource& random, const EtcdOptions& options)
+  EtcdStore(EventLoop& loop, RandomSource& random, const EtcdOptions& options,
+            std::unique_ptr<EtcdConnection> connection)
       : loop_(loop),
         random_(random),
         client_name_(options.client_name),
         member_count_(options.endpoints.size()),
         on_history_lost_(options.on_history_lost),
         get_reported_revision_(options.get_reported_revision),
-        connection_(filter_generations(loop, EtcdConnection::create(loop, options), member_count_,
-                                       options.min_generation)),
+        connection_(
+            filter_generations(loop, std::move(connection), member_count_, options.min_generation)),
         member_monitor_(loop, *connection_, options.endpoints),
         flush_timer_(loop),
         tick_timer_(loop),
@@ -163,6 +164,10 @@ class EtcdStore final : public ReplicatedStore {
 
   [[nodiscard]] bool has_every_member_answered() const override {
     return connection_->has_every_member_answered();
+  }
+
+  void set_expected_members(const std::vector<Endpoint>& endpoints) override {
+    member_monitor_.set_expected_members(endpoints);
   }
 
  private:
@@ -329,23 +334,27 @@ class EtcdStore final : public ReplicatedStore {
     proto::etcd::RangeRequest request;
     request.set_key(std::string(cluster_record_key));
     request.set_serializable(read_->needs_barrier);
-    const auto handle_response = [this, known_revision = watcher_->get_revision(),
-                                  is_generation_lost = has_earlier_cluster_generation(),
-                                  reported_revision =
-                                      get_reported_revision_()](const auto& response) {
-      if (!response) return fail_attempt(read_->attempts, response.error());
-      const bool is_loss_proven = has_lost_mark_ || is_generation_lost;
-      if (is_loss_proven || contradicts_watch(*response, known_revision)) {
-        return leave_history(*read_->attempts.member_index, *response, is_loss_proven);
-      }
-      if (response->header().revision() < reported_revision) {
-        return verify_revision(*read_->attempts.member_index, *response, reported_revision);
-      }
-      standby_reason_.clear();
-      watcher_->record_store_revision(response->header().revision());
-      if (!read_->revision) read_->revision = response->header().revision();
-      settle_read();
-    };
+    const auto handle_response =
+        [this, known_revision = watcher_->get_revision(), has_barrier = read_->needs_barrier,
+         is_generation_lost = has_earlier_cluster_generation(),
+         reported_revision = get_reported_revision_()](const auto& response) {
+          if (!response) return fail_attempt(read_->attempts, response.error());
+          const bool is_loss_proven = has_lost_mark_ || is_generation_lost;
+          if (is_loss_proven || contradicts_watch(*response, known_revision)) {
+            if (!is_loss_proven && !has_barrier) {  // See make_barrier_request() for stale reads.
+              read_->needs_barrier = true;
+              return send_read();
+            }
+            return leave_history(*read_->attempts.member_index, *response, is_loss_proven);
+          }
+          if (response->header().revision() < reported_revision) {
+            return verify_revision(*read_->attempts.member_index, *response, reported_revision);
+          }
+          standby_reason_.clear();
+          watcher_->record_store_revision(response->header().revision());
+          if (!read_->revision) read_->revision = response->header().revision();
+          settle_read();
+        };
     const std::size_t member_index = start_attempt(read_->attempts);
     const auto send_range = [=, this] {
       connection_->call_range(member_index, request,
@@ -366,7 +375,7 @@ class EtcdStore final : public ReplicatedStore {
     return generation != 0 && generation < make_generation_report().cluster_generation();
   }
 
-  // The read is linearizable, so a member that merely lags never answers with less than
+  // After a barrier, a member that merely lags never answers with less than
   // known_revision, which the watch had reached when the read was sent.
   [[nodiscard]] bool contradicts_watch(const proto::etcd::RangeResponse& response,
                                        Revision known_revision) const {
@@ -548,7 +557,13 @@ class EtcdStore final : public ReplicatedStore {
 
 std::unique_ptr<ReplicatedStore> create_etcd_store(EventLoop& loop, RandomSource& random,
                                                    const EtcdOptions& options) {
-  return std::make_unique<EtcdStore>(loop, random, options);
+  return create_etcd_store(loop, random, options, EtcdConnection::create(loop, options));
+}
+
+std::unique_ptr<ReplicatedStore> create_etcd_store(EventLoop& loop, RandomSource& random,
+                                                   const EtcdOptions& options,
+                                                   std::unique_ptr<EtcdConnection> connection) {
+  return std::make_unique<EtcdStore>(loop, random, options, std::move(connection));
 }
 
 }  // namespace ipsecgw

@@ -10,6 +10,8 @@
 
 namespace ipsecgw {
 
+class EtcdConnection;
+
 struct EtcdOptions {
   std::vector<Endpoint> endpoints;
   TlsCredentials tls;
@@ -38,6 +40,8 @@ class ReplicatedStore : public Store {
   virtual void adopt_mirror(const StoreUpdate& mirror, const proto::GenerationReport& source) = 0;
   // If false, a member that has not answered may have a later store generation.
   [[nodiscard]] virtual bool has_every_member_answered() const = 0;
+  // get_diagnosis() then names no fault of another member. Requests still go to all of them.
+  virtual void set_expected_members(const std::vector<Endpoint>& endpoints) = 0;
 };
 
 // Connects in the background. The etcd cluster must hold nothing but this gateway's keys.
@@ -45,5 +49,10 @@ class ReplicatedStore : public Store {
 [[nodiscard]] std::unique_ptr<ReplicatedStore> create_etcd_store(EventLoop& loop,
                                                                  RandomSource& random,
                                                                  const EtcdOptions& options);
+
+// The same over connection, which has the members of options.
+[[nodiscard]] std::unique_ptr<ReplicatedStore> create_etcd_store(
+    EventLoop& loop, RandomSource& random, const EtcdOptions& options,
+    std::unique_ptr<EtcdConnection> connection);
 
 }  // namespace ipsecgw

@@ -26,6 +26,55 @@ Transaction make_creation(const std::string& key, const std::string& value = "va
   return {.conditions = {{key, 0}}, .writes = {{key, value}}};
 }
 
+// Behavior of other etcd versions, which a test can switch on.
+struct EtcdDeviations {
+  int stale_read_count = 0;  // That many linearizable reads return an earlier revision.
+  bool refuses_every_put = false;
+};
+
+class DeviatingConnection final : public EtcdConnection {
+ public:
+  DeviatingConnection(EventLoop& loop, const EtcdOptions& options, EtcdDeviations& deviations)
+      : connection_(EtcdConnection::create(loop, options)), deviations_(deviations) {}
+
+  void call_range(std::size_t index, const proto::etcd::RangeRequest& request,
+                  Callback<proto::etcd::RangeResponse> callback) override {
+    connection_->call_range(index, request, [=, this](auto response) {
+      if (response && !request.serializable() && deviations_.stale_read_count > 0) {
+        --deviations_.stale_read_count;
+        response->mutable_header()->set_revision(1);
+      }
+      callback(std::move(response));
+    });
+  }
+  void call_txn(std::size_t index, const proto::etcd::TxnRequest& request,
+                Callback<proto::etcd::TxnResponse> callback) override {
+    const bool is_refused = deviations_.refuses_every_put && has_put(request);
+    connection_->call_txn(index, is_refused ? make_barrier_request() : request, [=](auto response) {
+      if (is_refused) response = make_error(ErrorCode::unavailable, "database space exceeded");
+      callback(std::move(response));
+    });
+  }
+  void call_status(std::size_t index, Callback<proto::etcd::StatusResponse> callback) override {
+    connection_->call_status(index, std::move(callback));
+  }
+  void start_watch(std::size_t index, const proto::etcd::WatchRequest& request,
+                   Callback<proto::etcd::WatchResponse> callback) override {
+    connection_->start_watch(index, request, std::move(callback));
+  }
+  void cancel_watch() override { connection_->cancel_watch(); }
+
+ private:
+  static bool has_put(const proto::etcd::TxnRequest& request) {
+    return std::ranges::any_of(request.success(), [](const auto& operation) {
+      return operation.has_put() || has_put(operation.txn());
+    });
+  }
+
+  std::unique_ptr<EtcdConnection> connection_;
+  EtcdDeviations& deviations_;
+};
+
 class EtcdStoreTest : public testing::Test {
  protected:
   // A quota of zero selects etcd's default.
@@ -69,7 +118,8 @@ class EtcdStoreTest : public testing::Test {
   void connect_store() {
     values_.clear();
     revision_ = 0;
-    store_ = create_etcd_store(loop_, random_, options_);
+    store_ = create_etcd_store(loop_, random_, options_,
+                               std::make_unique<DeviatingConnection>(loop_, options_, deviations_));
     store_->start_watch([this](const StoreUpdate& update) {
       EXPECT_TRUE(revision_ == 0 || update.revision == revision_ + 1);
       revision_ = update.revision;
@@ -112,6 +162,7 @@ class EtcdStoreTest : public testing::Test {
   AsioEventLoop loop_;
   std::map<std::string, std::string> values_;
   Revision revision_ = 0;
+  EtcdDeviations deviations_;
   std::unique_ptr<Store> store_;
 };
 
@@ -272,6 +323,38 @@ TEST_F(EtcdStoreTest, LateCopyOfBatchDoesNotRecreateDeletedKey) {
   send_request();
 
   EXPECT_FALSE(values_.contains("Key1"));
+}
+
+TEST_F(EtcdStoreTest, StaleReadIsNoLossOfHistory) {
+  bool has_lost_history = false;
+  options_.on_history_lost = [&] { has_lost_history = true; };
+  connect_store();
+  commit_transactions({make_creation("Key1")});
+
+  deviations_.stale_read_count = 2;
+
+  ASSERT_TRUE(run_until(loop_, [&] { return deviations_.stale_read_count == 0; }));
+  synchronize_watch();
+  EXPECT_FALSE(has_lost_history);
+}
+
+TEST_F(EtcdStoreTest, StoreThatRefusesEveryPutFailsProbesAndStillSynchronizes) {
+  deviations_.refuses_every_put = true;
+
+  synchronize_watch();
+
+  EXPECT_TRUE(store_->get_diagnosis().is_full);
+  std::optional<bool> probe_result;
+  store_->probe_watch([&](bool is_synchronized) { probe_result = is_synchronized; });
+  ASSERT_TRUE(run_until(loop_, [&] { return probe_result.has_value(); }));
+  EXPECT_EQ(probe_result, false);
+  deviations_.refuses_every_put = false;
+  ASSERT_TRUE(run_until(loop_, [&] { return !store_->get_diagnosis().is_full; }));
+  const auto is_reachable = std::make_shared<bool>(false);
+  EXPECT_TRUE(run_until(loop_, [&] {
+    store_->probe_watch([=](bool is_synchronized) { *is_reachable |= is_synchronized; });
+    return *is_reachable;
+  }));
 }
 
 class FullEtcdStoreTest : public EtcdStoreTest {

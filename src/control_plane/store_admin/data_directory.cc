@@ -43,6 +43,21 @@ Expected<void> write_file_durably(const fs::path& path, std::string_view content
   return rename_durably(path, path);
 }
 
+proto::StoreDisk describe_log(const RaftLog& log) {
+  proto::StoreDisk disk;
+  disk.set_damage(log.damage);
+  if (log.position.is_empty()) return disk;
+  disk.set_cluster_id(log.cluster_id);
+  disk.set_member_id(log.member_id);
+  disk.set_log_term(log.position.term);
+  disk.set_log_index(log.position.index);
+  disk.set_commit_index(log.commit_index);
+  disk.mutable_committed_voters()->Add(log.committed_voters.begin(), log.committed_voters.end());
+  disk.mutable_latest_voters()->Add(log.latest_voters.begin(), log.latest_voters.end());
+  disk.set_is_forced(log.is_forced);
+  return disk;
+}
+
 Expected<void> inspect_database(const fs::path& member_path, const RaftLog& log,
                                 proto::StoreDisk& disk) {
   // etcd installs the database of a received snapshot after it has logged that snapshot.
@@ -96,22 +111,17 @@ Expected<void> DataDirectory::delete_defragmentation_copies() const {
 
 proto::StoreDisk DataDirectory::inspect_disk() const {
   const RaftLog log = read_raft_log(get_member_path());
-  proto::StoreDisk disk;
-  disk.set_damage(log.damage);
+  proto::StoreDisk disk = describe_log(log);
   if (log.position.is_empty()) return disk;
-  disk.set_cluster_id(log.cluster_id);
-  disk.set_member_id(log.member_id);
-  disk.set_log_term(log.position.term);
-  disk.set_log_index(log.position.index);
-  disk.set_commit_index(log.commit_index);
-  disk.mutable_committed_voters()->Add(log.committed_voters.begin(), log.committed_voters.end());
-  disk.mutable_latest_voters()->Add(log.latest_voters.begin(), log.latest_voters.end());
-  disk.set_is_forced(log.is_forced);
   *disk.mutable_generation() = decode_store_generation(log.cluster_id, "");
   if (const Expected<void> status = inspect_database(get_member_path(), log, disk); !status) {
     disk.set_damage(status.error().message);
   }
   return disk;
+}
+
+proto::StoreDisk DataDirectory::inspect_log() const {
+  return describe_log(read_raft_log(get_member_path()));
 }
 
 Expected<void> DataDirectory::read_key_versions(const KeyVersionVisitor& visit_version) const {

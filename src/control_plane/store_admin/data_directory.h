@@ -26,6 +26,8 @@ class DataDirectory {
   // Deletes what an etcd that ended during a defragmentation has left. No etcd may be running.
   [[nodiscard]] Expected<void> delete_defragmentation_copies() const;
   [[nodiscard]] proto::StoreDisk inspect_disk() const;
+  // The same without the database, so etcd may be running.
+  [[nodiscard]] proto::StoreDisk inspect_log() const;
   [[nodiscard]] Expected<void> read_key_versions(const KeyVersionVisitor& visit_version) const;
   // Fails unless the file system has room for an etcd whose database has database_size bytes.
   [[nodiscard]] Expected<void> check_free_space(std::uint64_t database_size = 0) const;

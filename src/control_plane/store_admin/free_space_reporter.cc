@@ -1,11 +1,7 @@
 #include "control_plane/store_admin/free_space_reporter.h"
 
 #include <absl/strings/numbers.h>
-#include <fcntl.h>
-#include <sys/prctl.h>
 
-#include <array>
-#include <csignal>
 #include <thread>
 
 #include "control_plane/store_admin/key_range.h"
@@ -38,7 +34,7 @@ Expected<proto::etcd::RangeResponse> read_local_key(StoreClient& client, const E
 }
 
 // Returns at the first error.
-Expected<void> answer_free_space_requests(const StoreConfig& config, StoreClient& client) {
+Expected<void> poll_free_space_requests(const StoreConfig& config, StoreClient& client) {
   const Endpoint& endpoint = config.local_member.client_endpoint;
   ASSIGN_OR_RETURN(const auto status, client.call_method(endpoint, etcd_methods::status));
   const std::string key = get_free_space_key(status.header().member_id());
@@ -55,24 +51,8 @@ Expected<void> answer_free_space_requests(const StoreConfig& config, StoreClient
 
 }  // namespace
 
-Expected<FileDescriptor> start_free_space_reporter(const StoreConfig& config) {
-  std::array<int, 2> pipe_ends{};
-  if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return make_system_error("cannot create a pipe");
-  const FileDescriptor read_end(pipe_ends[0]);
-  FileDescriptor write_end(pipe_ends[1]);
-  const pid_t parent_pid = getpid();
-  const pid_t pid = fork();
-  if (pid < 0) return make_system_error("cannot start the reporter of free space");
-  if (pid > 0) return write_end;
-
-  if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent_pid) _exit(EXIT_FAILURE);
-  close(write_end.get_value());
-  char byte = 0;
-  std::ignore = TEMP_FAILURE_RETRY(read(read_end.get_value(), &byte, 1));
-  for (StoreClient client(config.tls.credentials);;) {
-    std::this_thread::sleep_for(request_poll_interval);
-    std::ignore = answer_free_space_requests(config, client);
-  }
+void answer_free_space_requests(const StoreConfig& config, StoreClient& client) {
+  std::ignore = poll_free_space_requests(config, client);
 }
 
 Expected<std::uint64_t> fetch_free_space(StoreClient& client, const Endpoint& endpoint) {

@@ -67,6 +67,19 @@ class GrpcStandbyServer final : public StandbyServer, private grpc::CallbackGene
     return Clock::now() < expiry_time_ ? repair_request_ : proto::StandbyRequest();
   }
 
+  std::optional<proto::StoreDisk> find_reported_log(const std::string& name) override {
+    constexpr Duration log_report_lifetime = 5s;
+    const std::scoped_lock lock(mutex_);
+    const auto entry = log_reports_.find(name);
+    if (entry == log_reports_.end()) return std::nullopt;
+    const auto& [report, arrival_time] = entry->second;
+    if (report.token() != status_.log_report_token() ||
+        Clock::now() > arrival_time + log_report_lifetime) {
+      return std::nullopt;
+    }
+    return report.disk();
+  }
+
  private:
   grpc::ServerGenericBidiReactor* CreateReactor(
       grpc::GenericCallbackServerContext* context) override {
@@ -89,6 +102,9 @@ class GrpcStandbyServer final : public StandbyServer, private grpc::CallbackGene
       repair_request_ = request;
       expiry_time_ = Clock::now() + lost_members_lifetime;
     }
+    if (status.ok() && request.has_log_report()) {
+      log_reports_[request.log_report().name()] = {request.log_report(), Clock::now()};
+    }
     const grpc::Slice response(status_.SerializeAsString());
     buffer = grpc::ByteBuffer(&response, 1);
     return status;
@@ -98,6 +114,7 @@ class GrpcStandbyServer final : public StandbyServer, private grpc::CallbackGene
   proto::StandbyStatus status_;
   proto::StandbyRequest repair_request_;
   TimePoint expiry_time_;
+  std::map<std::string, std::pair<proto::LogReport, TimePoint>> log_reports_;  // By sender.
   std::unique_ptr<RpcListener> listener_;
   std::unique_ptr<grpc::Server> server_;
 };

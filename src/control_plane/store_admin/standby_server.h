@@ -26,6 +26,9 @@ class StandbyServer {
 
   virtual void set_status(proto::StandbyStatus status) = 0;
   [[nodiscard]] virtual proto::StandbyRequest get_repair_request() = 0;
+  // Returns the disk in a recent LogReport of that member, with the status's present token.
+  [[nodiscard]] virtual std::optional<proto::StoreDisk> find_reported_log(
+      const std::string& name) = 0;
 };
 
 }  // namespace ipsecgw

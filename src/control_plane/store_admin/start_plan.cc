@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 #include <optional>
+#include <set>
 #include <tuple>
 
 #include "control_plane/store/store_generation.h"
@@ -354,6 +355,36 @@ StartPlan plan_start(const MemberObservation& local, const Members& others) {
     if (member.is_rebuilding) return {StartAction::wait, member.name + " starts first"};
   }
   return RestartPlanner(local, std::move(members)).plan_restart();
+}
+
+std::optional<StartPlan> plan_further_start(const MemberObservation& local, const Members& others) {
+  Members members = others;
+  members.push_back(local);
+  const proto::StoreDisk& disk = local.disk;
+  std::set<std::uint64_t> member_ids;
+  for (const MemberObservation& member : members) member_ids.insert(member.disk.member_id());
+  // Only then are these members exactly the voters of every election.
+  const auto is_comparable = [&](const MemberObservation& member) {
+    return (is_running(member) || is_standby(member)) && !member.is_rebuilding &&
+           can_vote(member.disk) && member.disk.cluster_id() == disk.cluster_id() &&
+           member.disk.generation().number() == disk.generation().number() &&
+           std::ranges::equal(member.disk.committed_voters(), member_ids) &&
+           std::ranges::equal(member.disk.latest_voters(), member_ids);
+  };
+  if (local.is_disk_full || disk.is_suspect() || disk.damaged_record_count() > 0 ||
+      std::ranges::none_of(others, is_running) || !std::ranges::all_of(members, is_comparable)) {
+    return std::nullopt;
+  }
+  const LogPosition newest = get_position(*std::ranges::max_element(members, {}, get_position));
+  const Members current =
+      select_members(members, [&](const auto& member) { return get_position(member) == newest; });
+  if (members.size() - current.size() <= members.size() / 2) return StartPlan{StartAction::start};
+  return StartPlan{
+      StartAction::wait,
+      fmt::format(
+          "the other members have no leader, and only {0} has the newest log; if its disk "
+          "has failed, stop it, restart the others, and run `ipsecgw store repair --lost {0}`",
+          join_names(current))};
 }
 
 }  // namespace ipsecgw

@@ -3,9 +3,11 @@
 // A disk cannot show that it is old, and Raft lets an old disk elect a leader that lacks
 // acknowledged writes. So the members first compare their logs, and only a bare majority of the
 // newest log's voters starts, with that log in it. A leader then needs the vote of each, so it has
-// that log. Logs of different etcd clusters are never compared.
+// that log. Logs of different etcd clusters are never compared. If that majority elects no leader,
+// as with one slow disk, a further member starts if every majority still has the newest log.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,7 +25,7 @@ enum class MemberPresence {
 struct MemberObservation {
   std::string name;
   MemberPresence presence = MemberPresence::absent;
-  // Of a running member, only cluster_id is known.
+  // Of a running member, only cluster_id is known, except in plan_further_start().
   proto::StoreDisk disk;
   // These are known in standby only.
   bool is_bootstrapping = false;
@@ -56,5 +58,11 @@ struct StartPlan {
 // local is in standby.
 [[nodiscard]] StartPlan plan_start(const MemberObservation& local,
                                    const std::vector<MemberObservation>& others);
+
+// For a member that plan_start() lets wait, although the running members stay without a quorum. The
+// disk of each of those is from a LogReport, if it has sent one since local's etcd ended. Returns
+// nullopt if that says nothing new.
+[[nodiscard]] std::optional<StartPlan> plan_further_start(
+    const MemberObservation& local, const std::vector<MemberObservation>& others);
 
 }  // namespace ipsecgw

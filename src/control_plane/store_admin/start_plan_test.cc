@@ -64,6 +64,47 @@ TEST(StartPlanTest, StartsBareMajorityWithNewestLogs) {
               ElementsAre(StartAction::wait));
 }
 
+MemberObservation make_running_voter(std::uint64_t member_id, LogPosition position) {
+  MemberObservation member = make_voter(member_id, position);
+  member.presence = MemberPresence::running;
+  return member;
+}
+
+bool may_start_further(const MemberObservation& local, const Members& others) {
+  return plan_further_start(local, others).value_or(StartPlan()).action == start;
+}
+
+TEST(StartPlanTest, FurtherMemberStartsOnlyIfEveryMajorityHasTheNewestLog) {
+  for (const std::uint64_t first : {10, 11}) {
+    for (const std::uint64_t second : {10, 11}) {
+      for (const std::uint64_t third : {10, 11}) {
+        EXPECT_EQ(may_start_further(make_voter(1, {2, first}), {make_running_voter(2, {2, second}),
+                                                                make_running_voter(3, {2, third})}),
+                  first + second + third != 31);
+      }
+    }
+  }
+}
+
+TEST(StartPlanTest, FurtherMemberNeedsAnIntactDiskAndTheSameHistory) {
+  const MemberObservation local = make_voter(1, {2, 10});
+  const MemberObservation second = make_running_voter(2, {2, 10});
+  const MemberObservation third = make_running_voter(3, {2, 10});
+  MemberObservation damaged = local;
+  damaged.disk.set_damaged_record_count(1);
+  MemberObservation repaired = third;
+  repaired.disk.mutable_generation()->set_number(1);
+  MemberObservation reconfigured = third;
+  reconfigured.disk.add_latest_voters(4);
+
+  EXPECT_FALSE(may_start_further(damaged, {second, third}));
+  EXPECT_FALSE(may_start_further(make_voter(9, {2, 10}, {2, 3, 9}), {second, third}));
+  for (const MemberObservation& other :
+       {running_member, absent_member, lost_member, empty_member, repaired, reconfigured}) {
+    EXPECT_FALSE(may_start_further(local, {second, other}));
+  }
+}
+
 TEST(StartPlanTest, WaitsForAbsentMemberUnlessItIsLost) {
   EXPECT_THAT(plan_actions({make_member({2, 10}), running_member, absent_member}),
               ElementsAre(StartAction::wait));

@@ -9,8 +9,8 @@
 #include "control_plane/store_admin/data_directory.h"
 #include "control_plane/store_admin/etcd_command.h"
 #include "control_plane/store_admin/etcd_version.h"
-#include "control_plane/store_admin/free_space_reporter.h"
 #include "control_plane/store_admin/learner_join.h"
+#include "control_plane/store_admin/member_sidecar.h"
 #include "control_plane/store_admin/peer_probe.h"
 #include "control_plane/store_admin/standby_server.h"
 #include "control_plane/store_admin/start_plan.h"
@@ -26,6 +26,8 @@ namespace {
 
 constexpr Duration min_poll_interval = 20ms;
 constexpr Duration max_poll_interval = 500ms;
+// How long a member prefers a join, which verifies its data, to a start on its own disk.
+constexpr Duration further_start_delay = 10s;
 
 MemberObservation to_observation(const std::string& name, const proto::StandbyStatus& status) {
   return {.name = name,
@@ -97,12 +99,14 @@ class StoreStarter {
           member.client_endpoint);
     }
     if (running_cluster_ids.size() > 1) client_.exclude_obsolete_generations(running_endpoints);
+    MemberObservation local = to_observation(status_.name(), status_);
     if (!status_.is_bootstrapping()) {
       if (const auto member = client_.find_quorum_member(running_endpoints)) {
-        return join_quorum(*member);
+        if (Clock::now() >= next_join_time_) return join_quorum(*member);
+        const StartPlan pause{StartAction::wait, status_.wait_reason()};
+        return apply_plan(poll_further_start(local, others).value_or(pause), others);
       }
     }
-    MemberObservation local = to_observation(status_.name(), status_);
     repair_request_ = server_->get_repair_request();
     const std::set<std::string> lost_members(repair_request_.lost_members().begin(),
                                              repair_request_.lost_members().end());
@@ -112,7 +116,22 @@ class StoreStarter {
         member.presence = MemberPresence::lost;
       }
     }
-    return apply_plan(plan_start(local, others), others);
+    const StartPlan plan = plan_start(local, others);
+    if (plan.action != StartAction::wait) return apply_plan(plan, others);
+    return apply_plan(poll_further_start(local, others).value_or(plan), others);
+  }
+
+  std::optional<StartPlan> poll_further_start(const MemberObservation& local,
+                                              std::vector<MemberObservation> others) {
+    for (MemberObservation& member : others) {
+      if (member.presence != MemberPresence::running) continue;
+      further_start_time_ = std::min(further_start_time_, Clock::now() + further_start_delay);
+      member.disk = server_->find_reported_log(member.name).value_or(member.disk);
+    }
+    if (Clock::now() < further_start_time_) return std::nullopt;
+    // It differs from that of each earlier process, so a report is newer than this disk.
+    status_.set_log_report_token(status_.proposed_token());
+    return plan_further_start(local, others);
   }
 
   MemberObservation observe_member(const StoreMember& member) {
@@ -194,6 +213,10 @@ class StoreStarter {
   bool report_join_failure(const Error& error) {
     const bool needs_operator =
         error.code == ErrorCode::failed_precondition || error.code == ErrorCode::resource_exhausted;
+    // A quorum that comes and goes fails every join, and no LogReport arrives during one.
+    if (!needs_operator && Clock::now() >= further_start_time_) {
+      next_join_time_ = Clock::now() + further_start_delay;
+    }
     publish_status({needs_operator ? StartAction::wait_for_operator : StartAction::wait,
                     "cannot join as a learner: " + error.message});
     return false;
@@ -204,6 +227,8 @@ class StoreStarter {
   StoreClient client_;
   proto::StandbyStatus status_;
   proto::StandbyRequest repair_request_;
+  TimePoint further_start_time_ = TimePoint::max();  // Set when running members lack a quorum.
+  TimePoint next_join_time_ = TimePoint::min();
   std::unique_ptr<StandbyServer> server_;
 };
 
@@ -213,7 +238,7 @@ Expected<void> run_store(const StoreConfig& config) {
   clear_etcd_environment();
   RETURN_IF_ERROR(check_installed_etcd());
   RETURN_IF_ERROR(create_private_directory(config.data_directory));
-  ASSIGN_OR_RETURN(const FileDescriptor reporter_pipe, start_free_space_reporter(config));
+  RETURN_IF_ERROR(start_member_sidecar(config));
   // A second process on this directory would delete the staged files of the first. etcd does not
   // inherit the lock, but has its own.
   const FileDescriptor lock(open(config.data_directory.c_str(), O_RDONLY | O_CLOEXEC));

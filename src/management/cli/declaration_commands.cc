@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <mutex>
+#include <numeric>
 #include <set>
 #include <span>
 #include <thread>
@@ -62,12 +63,7 @@ class BatchSender {
       const auto end = std::find_if(first, resources_.end(), [&](const DeclaredResource& resource) {
         return resource.type != first->type;
       });
-      batches_ = divide_into_batches({std::exchange(first, end), end});
-      next_batch_index_ = 0;
-      std::vector<std::jthread> threads;
-      for (const auto& client : clients_) threads.emplace_back([&] { send_batches(*client); });
-      threads.clear();
-      RETURN_IF_ERROR(status_);
+      RETURN_IF_ERROR(send_type({std::exchange(first, end), end}));
     }
     return std::move(results_);
   }
@@ -77,6 +73,44 @@ class BatchSender {
  private:
   static bool has_dry_run_token(ApplyMode mode) {
     return mode == ApplyMode::dry_run || mode == ApplyMode::deletion_dry_run;
+  }
+
+  // An update can free what another resource needs, such as a prefix or a quota. So conflicts are
+  // sent again for as long as updates succeed, and the order of the file does not matter.
+  Expected<void> send_type(Resources resources) {
+    RETURN_IF_ERROR(send_in_parallel(resources));
+    if (mode_ != ApplyMode::change && mode_ != ApplyMode::dry_run) return {};
+    std::vector<std::size_t> indexes(resources.size());
+    std::iota(indexes.begin(), indexes.end(), resources.data() - resources_.data());
+    const auto is_updated = [this](std::size_t index) {
+      return results_[index].at("action") == "update" || results_[index].contains("was_applied");
+    };
+    while (std::ranges::any_of(indexes, is_updated)) {
+      std::erase_if(indexes, [this](std::size_t index) {
+        constexpr int conflict_status = 409;
+        return results_[index].value("error", Json::object()).value("status", 0) != conflict_status;
+      });
+      std::vector<DeclaredResource> conflicts;
+      conflicts.reserve(indexes.size());
+      for (const std::size_t index : indexes) conflicts.push_back(resources_[index]);
+      BatchSender sender(clients_, conflicts, mode_, dry_run_token_);
+      RETURN_IF_ERROR(sender.send_in_parallel(conflicts));
+      dry_run_token_ = sender.dry_run_token_;
+      for (std::size_t offset = 0; offset < indexes.size(); ++offset) {
+        results_[indexes[offset]] = std::move(sender.results_[offset]);
+      }
+    }
+    return {};
+  }
+
+  Expected<void> send_in_parallel(Resources resources) {
+    batches_ = divide_into_batches(resources);
+    next_batch_index_ = 0;
+    std::vector<std::jthread> threads;
+    threads.reserve(clients_.size());
+    for (const auto& client : clients_) threads.emplace_back([&] { send_batches(*client); });
+    threads.clear();
+    return status_;
   }
 
   void send_batches(ApiClient& client) {

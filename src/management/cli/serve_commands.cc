@@ -13,8 +13,9 @@
 namespace ipsecgw::cli {
 namespace {
 
-Expected<void> serve_controller(FieldReader& file) {
-  ASSIGN_OR_RETURN(const ControllerConfig config, read_controller_config(file));
+Expected<void> serve_controller(FieldReader& file, const std::string& path) {
+  ASSIGN_OR_RETURN(ControllerConfig config, read_controller_config(file));
+  config.role_file = path;
   ApiConfig api_config = file.read_required("api", read_api_config);
   api_config.store_endpoints = config.store_endpoints;
   api_config.store_tls = config.store_tls;
@@ -27,19 +28,19 @@ Expected<void> serve_controller(FieldReader& file) {
   return run_controller(config, start_api);
 }
 
-Expected<void> serve_node(FieldReader& file) {
+Expected<void> serve_node(FieldReader& file, const std::string& /*path*/) {
   ASSIGN_OR_RETURN(const NodeConfig config, read_node_config(file));
   RETURN_IF_ERROR(file.finish_reading());
   return run_node(config);
 }
 
-Expected<void> serve_frontend(FieldReader& file) {
+Expected<void> serve_frontend(FieldReader& file, const std::string& /*path*/) {
   ASSIGN_OR_RETURN(const FrontendConfig config, read_frontend_config(file));
   RETURN_IF_ERROR(file.finish_reading());
   return run_frontend(config);
 }
 
-Expected<void> serve_store(FieldReader& file) {
+Expected<void> serve_store(FieldReader& file, const std::string& /*path*/) {
   ASSIGN_OR_RETURN(const StoreConfig config, read_store_config(file));
   RETURN_IF_ERROR(file.finish_reading());
   return run_store(config);
@@ -51,15 +52,15 @@ Expected<void> configure_server_process() {
 }
 
 Command make_serve_command(const std::string& role, std::string description,
-                           Expected<void> (*serve_role)(FieldReader&)) {
+                           Expected<void> (*serve_role)(FieldReader&, const std::string& path)) {
   const auto handler = [serve_role](FieldReader& arguments) -> Expected<Output> {
     const EnumParser<LogFormat> parse_format{{"text", "json"}};
     set_log_format(arguments.read_optional("log_format", parse_format).value_or(LogFormat::text));
     RETURN_IF_ERROR(arguments.get_status());
     RETURN_IF_ERROR(configure_server_process());
-    ASSIGN_OR_RETURN(FieldReader file,
-                     FieldReader::load_yaml_file(arguments.read_required("config", parse_string)));
-    RETURN_IF_ERROR(serve_role(file));
+    const std::string path = arguments.read_required("config", parse_string);
+    ASSIGN_OR_RETURN(FieldReader file, FieldReader::load_yaml_file(path));
+    RETURN_IF_ERROR(serve_role(file, path));
     return Output{};
   };
   return {role,

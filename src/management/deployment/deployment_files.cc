@@ -254,6 +254,7 @@ Expected<std::vector<std::string>> write_deployment_files(const Inventory& inven
     }
   }
   ASSIGN_OR_RETURN(const auto validator, RoleValidator::create());
+  const GeneratedLists generated_lists = read_generated_lists(output_directory / "machines");
   std::vector<PlannedFile> files;
   for (const InventoryMachine& machine : inventory) {
     for (const auto& [role, overrides] : machine.overrides_by_role) {
@@ -261,7 +262,7 @@ Expected<std::vector<std::string>> write_deployment_files(const Inventory& inven
       ASSIGN_OR_RETURN(file,
                        plan_file(cluster, inventory, machine, role, *validator, output_directory));
       if (overwrites_manual_edits) continue;
-      RETURN_IF_ERROR(check_manual_edits(role, file.config_path, file.text));
+      RETURN_IF_ERROR(check_manual_edits(role, file.config_path, file.text, generated_lists));
     }
   }
   ASSIGN_OR_RETURN(

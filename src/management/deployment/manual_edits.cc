@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
+#include <algorithm>
 
 #include "management/cluster_layout/role_settings.h"
 #include "shared/common/document.h"
@@ -63,8 +63,26 @@ Expected<void> check_removable(const std::filesystem::path& path) {
                     path.string());
 }
 
+GeneratedLists read_generated_lists(const std::filesystem::path& machines_directory) {
+  using std::filesystem::directory_iterator;
+  GeneratedLists lists;
+  std::error_code error;
+  for (const auto& machine : directory_iterator(machines_directory, error)) {
+    for (const auto& entry : directory_iterator(machine.path() / "config", error)) {
+      const Expected<std::string> text = read_binary_file(entry.path(), max_document_size);
+      if (!text || !has_valid_checksum(*text)) continue;
+      const Json file = parse_yaml_document(*text).value_or(Json());
+      for (const char* field : {"controllers", "store_endpoints", "members"}) {
+        if (file.contains(field)) lists.emplace(field, file.at(field));
+      }
+    }
+  }
+  return lists;
+}
+
 Expected<void> check_manual_edits(ProcessRole role, const std::filesystem::path& path,
-                                  const std::string& new_text) {
+                                  const std::string& new_text,
+                                  const GeneratedLists& generated_lists) {
   if (std::error_code error; !std::filesystem::exists(path, error)) return {};
   ASSIGN_OR_RETURN(const std::string text, read_binary_file(path, max_document_size));
   if (has_valid_checksum(text)) return {};
@@ -72,12 +90,13 @@ Expected<void> check_manual_edits(ProcessRole role, const std::filesystem::path&
   ASSIGN_OR_RETURN(const Json file, load_yaml_document(path));
   ASSIGN_OR_RETURN(const Json new_file, parse_yaml_document(new_text));
   ValuesByPath new_values = normalize_fields(role, new_file);
-  const std::set<std::string> machine_lists{"controllers", "store_endpoints", "members"};
   ValuesByPath values = normalize_fields(role, file);
   for (const auto& [field, value] : new_values) values.try_emplace(field);  // It may be deleted.
   std::vector<std::string> changed_fields;
   for (const auto& [field, value] : values) {
-    if (value != new_values[field] && !machine_lists.contains(field)) {
+    const auto [first, last] = generated_lists.equal_range(field);
+    if (value != new_values[field] &&
+        std::ranges::find(first, last, value, &GeneratedLists::value_type::second) == last) {
       changed_fields.push_back(field);
     }
   }
