@@ -40,8 +40,10 @@ but neither the order of the words on the command line nor how the router then b
 |---|---|
 | Cisco | The lengths of the identity and the key; that static routes suffice for a tunnel interface with selectors |
 | FortiGate | The key's length; a link-local IPv6 inside address. An IP address is sent as a `keyid`, which works only because the gateway compares identities as text |
-| Juniper | The identity's length; `local-as` without `routing-options autonomous-system`; a traffic selector whose `remote-ip` is 0.0.0.0/0 or ::/0, which Junos may refuse |
+| Juniper | The identity's length; `local-as` without `routing-options autonomous-system` |
 | MikroTik | The lengths of the identity and the key; the lifetimes' range; BGP from a bridge without ports; what the default firewall exempts |
 | pfSense | The labels in 2.7; the lengths and the lifetimes' range; the pages Interfaces, Package Manager and Firewall Rules |
+
+[A later entry](bugs/router-files-leaked-while-down.md) has the sources of the discard routes and of the other corrections.
 
 `generic` has no vendor's syntax, and the tests connect with its values.

@@ -243,6 +243,9 @@ def test_refused_upload_names_the_field_and_changes_nothing(office: CertificateO
              "got a delta CRL"),
             ({"revocation_lists": office.root.encode_revocation_list(
                 [office.credential], is_indirect=True)}, "got an indirect CRL"),
+            ({"gateway_certificate": issue_credential(
+                "*.acme.example", office.root, dns_names=["*.acme.example"]).encode_certificate()},
+             "has only wildcard names"),
             ({"gateway_certificate": certificate}, "is required with gateway_certificate"),
             ({"gateway_key": office.root.encode_key(), "gateway_certificate": certificate},
              f"is not the key of certificate '{SUBJECT}'")]:

@@ -14,7 +14,7 @@ import pytest
 
 from harness.cluster import ROUTER_MAC, Resource, make_tunnel_options
 from harness.guest import GUEST_TIMEOUT_SECONDS, Guest
-from harness.kernel_devices import START_IN_BACKGROUND, Libreswan, OpenIked
+from harness.kernel_devices import START_IN_BACKGROUND, KernelStrongSwan, Libreswan, OpenIked
 from harness.namespace_site import DEVICE_ADDRESS, VTEP_ADDRESS, NamespaceSite
 from harness.process import run_command, wait_until
 from harness.strongswan import DAEMON_CONFIG
@@ -75,7 +75,7 @@ class GuestSite:
                           f"the coverage is {coverage}", GUEST_TIMEOUT_SECONDS)
 
     def count_outbound_policies(self) -> int:
-        return len(re.findall(r"src 10\.1\.\S+ dst 10\.2\.\S+",
+        return len(re.findall(r"src 10\.1\.\S+ dst 10\.2\.\S+\s+dir out (?!action block)",
                               self.guest.run_script("/bin/ip xfrm policy")))
 
 
@@ -240,3 +240,18 @@ def test_gateway_connects_to_openiked_despite_its_offers_of_ml_kem(office: Guest
     office.update_tunnel(peer_address=GUEST_ADDRESS, default_identity="gateway_id")
 
     office.wait_for_pings(["10.1.0.1"], CLOUD_HOSTS[:1])
+
+
+@pytest.mark.parametrize("device", ["strongswan", "libreswan"])
+def test_linux_sends_no_cleartext_while_the_tunnel_is_down(office: GuestSite, device: str) -> None:
+    office.create_tunnel(f"down-{device}", "10.1.0.0/24")
+    device_type = KernelStrongSwan if device == "strongswan" else Libreswan
+    device_type(office.guest, office.cluster, office.tunnel).connect_tunnel("")
+    office.wait_for_pings(["10.1.0.1"], CLOUD_HOSTS[:1])
+
+    office.update_tunnel(disabled="true")
+
+    wait_until(lambda: "aead" not in office.guest.run_script("/bin/ip xfrm state"),
+               "the device has no child SA", GUEST_TIMEOUT_SECONDS)
+    assert re.search(r"src 10\.1\.0\.0/24 dst 10\.2\.0\.0/24\s+dir out",
+                     office.guest.run_script("/bin/ip xfrm policy"))

@@ -4,6 +4,8 @@ import re
 
 import pytest
 
+from harness.cluster import ROUTER_MAC
+from harness.namespace_site import VTEP_ADDRESS
 from harness.office import OFFICE_HOSTS, Office, get_prefix
 from harness.process import wait_until
 from harness.router_files import READERS, Router
@@ -109,9 +111,9 @@ def test_tunnel_interface_gets_the_other_inside_address(office: Office, device: 
 
 @pytest.mark.parametrize("device, expected_texts, static_text", [
     ("cisco", ["router bgp 65010", "neighbor 169.254.10.1 remote-as 64512", "10.1.0.0/16 le 32"],
-     "ip route"),
+     "255.255.255.0 Tunnel"),
     ("fortigate", ["set as 65010", 'edit "169.254.10.1"', "set remote-as 64512",
-                   "set prefix 10.1.0.0 255.255.0.0"], "config router static"),
+                   "set prefix 10.1.0.0 255.255.0.0"], "set device"),
     ("generic", ["Device AS:           65010", "Neighbor AS:         64512"], "narrows"),
     ("juniper", ["local-as 65010", "peer-as 64512", "route-filter 10.1.0.0/16 orlonger",
                  "neighbor 169.254.10.1 local-address 169.254.10.2"], "traffic-selector"),
@@ -142,3 +144,52 @@ def test_pfsense_tunnel_interface_gets_the_prefix_length(office: Office) -> None
 @pytest.mark.parametrize("device", ["bird", "frr"])
 def test_routing_daemon_needs_a_bgp_tunnel(office: Office, device: str) -> None:
     assert "bgp_peer_as" in get_refusal(office, device)
+
+
+@pytest.mark.parametrize("device, static_text, bgp_text", [
+    ("cisco", "ip route 10.2.0.0 255.255.255.0 Null0 254", "ip route 10.0.0.0 255.0.0.0 Null0 254"),
+    ("fortigate", "10.2.0.0 255.255.255.0 set distance 254 set blackhole enable",
+     "10.0.0.0 255.0.0.0 set distance 254 set blackhole enable"),
+    ("juniper", "static route 10.2.0.0/24 discard", "static route 10.0.0.0/8 no-readvertise"),
+    ("pfsense", "Any Destination: Network, 10.2.0.0/24", "Any Destination: Network, 10.0.0.0/8")])
+def test_network_has_no_path_outside_the_tunnel(office: Office, device: str, static_text: str,
+                                                bgp_text: str) -> None:
+    assert static_text in " ".join(get_file(office, device).split())
+
+    office.update_tunnel(inside_address="169.254.10.1/30", bgp_peer_as=65010)
+
+    assert bgp_text in " ".join(get_file(office, device).split())
+    assert "route 10.0.0.0/8 blackhole 254" in get_file(office, "frr")
+    assert "route 10.0.0.0/8 blackhole;" in get_file(office, "bird")
+
+
+def test_default_selector_competes_with_no_route_of_the_router(office: Office) -> None:
+    def set_routes(prefixes: str) -> None:
+        office.site.cluster.run_json("network update acme/prod", prefix=prefixes,
+                                     vtep=VTEP_ADDRESS, router_mac=ROUTER_MAC)
+
+    routes = office.site.cluster.run_json("network show acme/prod")["routes"]
+    set_routes("0.0.0.0/0")
+    try:
+        files = {device: get_file(office, device) for device in VENDORS}
+    finally:
+        set_routes(",".join(route["prefix"] for route in routes))
+
+    assert re.findall(r"ip route (\S+ \S+) Tunnel", files["cisco"]) == [
+        "0.0.0.0 128.0.0.0", "128.0.0.0 128.0.0.0"]
+    assert files["fortigate"].count("set dst 128.0.0.0 128.0.0.0") == 2
+    assert re.findall(r"remote-ip (\S+)", files["juniper"]) == ["0.0.0.0/1", "128.0.0.0/1"]
+    assert re.findall(r"action=(\w+)", files["mikrotik"]) == ["none", "encrypt"]
+    assert "Floating" not in files["pfsense"]
+
+
+def test_pfsense_asks_for_the_identity_of_its_own_tunnel(office: Office) -> None:
+    remote_id = READERS["pfsense"](get_file(office, "pfsense")).remote_id
+
+    assert remote_id and remote_id[1] == office.show_tunnel()["gateway_id"]
+
+
+def test_key_id_has_at_most_127_characters_on_junos(office: Office) -> None:
+    office.update_tunnel(peer_id="keyid:" + "a" * 128)
+
+    assert "at most 127" in get_refusal(office, "juniper")

@@ -26,9 +26,10 @@ class Router:
     esp_suite: tuple[str, str, str]  # An empty hash or group means none.
     pairs: list[tuple[str, str]]
     has_child_for_each_pair: bool = True
+    requests_remote_id: bool = False
 
     def format_swanctl_config(self) -> str:
-        """It sends no IDr, as most routers do not. Its children start when they are loaded."""
+        """Most routers send no IDr. Its children start when they are loaded."""
         groups = [[pair] for pair in self.pairs] if self.has_child_for_each_pair else [self.pairs]
         children = "".join(f"""
             child-{index} {{
@@ -39,6 +40,7 @@ class Router:
             }}""" for index, pairs in enumerate(groups))
         keyword, value = self.local_id
         prefix = "" if IDENTITY_TYPES[keyword] == "ipv4" else f"{IDENTITY_TYPES[keyword]}:"
+        remote_id = self.remote_id[1] if self.remote_id and self.requests_remote_id else "%any"
         return f"""
             connections {{
               router {{
@@ -52,6 +54,7 @@ class Router:
                 }}
                 remote {{
                   auth = psk
+                  id = {remote_id}
                 }}
                 children {{{children}
                 }}
@@ -183,7 +186,7 @@ def read_pfsense_file(text: str) -> Router:
         (find_field("Encryption Algorithms", text), find_field("Hash Algorithms", text),
          find_field("PFS key group", text)),
         re.findall(r"Local Network: +Network, (\S+)\s+Remote Network: +Network, (\S+)", text),
-        has_child_for_each_pair=False)
+        has_child_for_each_pair=False, requests_remote_id=True)
 
 
 def read_generic_file(text: str) -> Router:

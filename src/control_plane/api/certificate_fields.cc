@@ -3,6 +3,7 @@
 #include "control_plane/api/api_call.h"
 #include "control_plane/api/fields/certificate_parsers.h"
 #include "control_plane/api/fields/timestamp.h"
+#include "control_plane/ike/credentials.h"
 #include "control_plane/ike/encoding/identity.h"
 #include "control_plane/store/certificate_secrets.h"
 #include "control_plane/store/revocation_lists.h"
@@ -71,13 +72,31 @@ Json get_gateway_key(const Tenant& tenant, const ControllerContext& context) {
   return key ? Json(crypto::encode_pem(*key, crypto::private_key_label)) : Json();
 }
 
+// Whether it has wildcard names, and otherwise only its subject.
+bool has_only_wildcard_names(const proto::GatewayCertificate& record) {
+  const auto certificate = crypto::Certificate::parse(as_byte_span(record.chain(0)));
+  return certificate && record.names_size() == 1 &&
+         ike::Identity::from_proto(record.names(0)).type == ike::IdentityType::distinguished_name &&
+         std::ranges::any_of(ike::list_identities(*certificate), [](const ike::Identity& identity) {
+           return as_string_view(identity.data).starts_with("*.");
+         });
+}
+
 // A certificate that is renewed with the same key, or applied again, needs no gateway_key.
 void set_gateway_certificate(Tenant& tenant, proto::GatewayCertificate certificate,
                              FieldInput& input) {
   if (certificate.chain().empty()) return;
+  const auto* current = static_cast<const Tenant*>(input.current_record);
+  const bool is_stored =
+      current != nullptr &&
+      std::ranges::equal(current->gateway_certificate().chain(), certificate.chain());
+  if (!is_stored && has_only_wildcard_names(certificate)) {
+    return input.body.reject_field("gateway_certificate",
+                                   "has only wildcard names, which IKE does not match; use a "
+                                   "certificate with the gateway's exact name");
+  }
   *tenant.mutable_gateway_certificate() = std::move(certificate);
   if (input.body.has_field("gateway_key")) return;
-  const auto* current = static_cast<const Tenant*>(input.current_record);
   input.depends_on_current_record = true;
   const Json current_key = current != nullptr ? get_gateway_key(*current, input.context) : Json();
   if (current_key.is_null()) {

@@ -71,6 +71,14 @@ Expected<void> check_may_update(const ResourceField& field, const ChangeTarget& 
                           "cannot be changed after the {} is created", target.type.noun);
 }
 
+// A secret's getter returns null both if it is absent, and if it is not text or cannot be
+// decrypted.
+bool has_secret(const ResourceField& field, const RecordMessage& record) {
+  if (!field.spec.has_flag(FieldFlag::secret)) return false;
+  const auto* descriptor = record.GetDescriptor()->FindFieldByName(field.record_path);
+  return descriptor != nullptr && record.GetReflection()->HasField(record, descriptor);
+}
+
 }  // namespace
 
 Expected<ResourceChange> prepare_creation(const ChangeTarget& target) {
@@ -121,7 +129,8 @@ Expected<ResourceChange> prepare_update(const ChangeTarget& target,
     const auto is_changed = [&](const auto& get_value) {
       return get_value && get_value(*updated_record, context) != get_value(current_record, context);
     };
-    if (is_changed(field->get_value) || is_changed(field->is_locked)) {
+    if (is_changed(field->get_value) || is_changed(field->is_locked) ||
+        has_secret(*field, *updated_record) != has_secret(*field, current_record)) {
       RETURN_IF_ERROR(permission);
       change.changed_fields.push_back(field->spec.name);
     }

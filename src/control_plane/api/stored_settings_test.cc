@@ -22,6 +22,50 @@ TEST_F(StoredSettingsTest, IdentityWithARareAttributeHasDeviceConfigurations) {
             HttpStatus::ok);
 }
 
+TEST_F(StoredSettingsTest, ApplyRemovesAPpkThatIsNotText) {
+  post_json(tunnels_path, make_tunnel());
+  send_request("PATCH", office_path, {{"ppk_hex", std::string(64, 'f')}});
+  const Json file =
+      Json::parse(R"({"tunnels": [{"tenant": "acme", "name": "office", "ppk": ""}]})");
+
+  EXPECT_EQ(post_json("/v1/apply", file)["results"][0]["action"], "update");
+
+  EXPECT_EQ(get_json(office_path)["has_ppk"], false);
+  EXPECT_EQ(post_json("/v1/apply", file)["results"][0]["action"], "none");
+}
+
+TEST_F(StoredSettingsTest, TunnelFromAnExportWithoutSecretsKeepsOrGetsAPpk) {
+  post_json(tunnels_path, make_tunnel());
+  send_request("PATCH", office_path, {{"ppk", std::string(32, 'x')}});
+  const auto export_ppk = [&] {
+    return get_json("/v1/export/tunnels?secrets=true")["items"][0].value("ppk", "");
+  };
+  const Json file{{"tunnels", get_json("/v1/export/tunnels")["items"]}};
+  EXPECT_EQ(post_json("/v1/apply", file)["results"][0]["action"], "none");
+  EXPECT_EQ(export_ppk(), std::string(32, 'x'));
+  EXPECT_EQ(send_request("PATCH", office_path, {{"ppk", ""}, {"has_ppk", true}}).status,
+            HttpStatus::bad_request);
+  send_request("PATCH", office_path, {{"has_ppk", false}});
+  ASSERT_EQ(export_ppk(), "");
+  Json copy = file;
+  copy["tunnels"][0].update(Json{{"name", "copy"}, {"remote_prefixes", {"10.3.0.0/24"}}});
+  copy["tunnels"][0].erase("gateway_id");
+
+  EXPECT_EQ(post_json("/v1/apply", copy)["results"][0]["action"], "create");
+
+  EXPECT_EQ(get_json(tunnels_path + "/copy")["has_ppk"], true);
+}
+
+TEST_F(StoredSettingsTest, GeneratedKeyNeverStartsWithZero) {
+  post_json(tunnels_path, make_tunnel());
+  for (int count = 0; count < 100; ++count) {
+    for (const bool has_ppk : {false, true})
+      send_request("PATCH", office_path, {{"has_ppk", has_ppk}});
+    const Json tunnel = get_json("/v1/export/tunnels?secrets=true")["items"][0];
+    ASSERT_THAT(tunnel.value("ppk", ""), testing::MatchesRegex("[1-9a-f][0-9a-f]{63}"));
+  }
+}
+
 TEST_F(StoredSettingsTest, NumberWithAFractionIsNotTakenForText) {
   const auto send_text = [&](const std::string& target, const char* body) {
     return Json::parse(send_request({.method = "POST", .target = target, .body = body}).body);

@@ -45,8 +45,24 @@ constexpr std::string_view swanctl_template =
       }}
     }}
   }}
-}}
+{drop_connection}}}
 {secrets})";
+
+// The policy of a child SA outranks a drop policy. The address matches no peer.
+constexpr std::string_view drop_template =
+    R"(  # This keeps the network's traffic off the default route while the tunnel is down.
+  drop_{0} {{
+    remote_addrs = 127.0.0.1
+    children {{
+      drop_{0} {{
+        local_ts = {1}
+        remote_ts = {2}
+        mode = drop
+        start_action = trap
+      }}
+    }}
+  }}
+)";
 
 // The wide selectors then apply only to packets that are routed to the XFRM interface.
 constexpr std::string_view interface_template = R"(        if_id_in = {0}
@@ -219,6 +235,23 @@ std::string format_swanctl_proposals(const auto& policy) {
   return text;
 }
 
+// With user-space ESP, a drop policy is also a route, which must not take the IKE messages.
+std::string format_drop_prefixes(const std::vector<IpPrefix>& prefixes,
+                                 const IpAddress& gateway_address) {
+  std::vector<std::string> texts;
+  for (IpPrefix prefix : prefixes) {
+    while (prefix.contains(gateway_address) && prefix.length < prefix.address.get_bit_count()) {
+      const auto length = static_cast<std::uint8_t>(prefix.length + 1);
+      IpPrefix other_half{prefix.get_last_address().fill_host_bits(length, false), length};
+      prefix.length = length;
+      if (other_half.contains(gateway_address)) std::swap(prefix, other_half);
+      texts.push_back(other_half.to_string());
+    }
+    if (!prefix.contains(gateway_address)) texts.push_back(prefix.to_string());
+  }
+  return fmt::to_string(fmt::join(texts, ", "));
+}
+
 // The device uses PFS if the tunnel allows any group, and no ESN, which user-space ESP lacks.
 ike::EspPolicy make_device_esp_policy(const proto::TunnelRecord& tunnel) {
   ike::EspPolicy policy = ike::make_esp_policy(tunnel);
@@ -269,6 +302,13 @@ std::string render_swanctl_connection(const proto::TunnelRecord& tunnel,
   std::ranges::transform(selectors.gateway_prefixes, std::back_inserter(network_prefixes),
                          &IpPrefix::to_string);
   const std::uint64_t interface_number = get_interface_number(tunnel);
+  const std::string drop_prefixes = format_drop_prefixes(
+      selectors.gateway_prefixes, to_ip_address(group.nat_t_endpoint().address()));
+  const std::string drop_connection =
+      is_remote_client || has_bgp(tunnel) || drop_prefixes.empty()
+          ? ""
+          : fmt::format(drop_template, make_section_name(tunnel), fmt::join(device_prefixes, ", "),
+                        drop_prefixes);
   // strongSwan 5 refuses a file that names ML-KEM.
   const ike::IkePolicy ike_policy = ike::omit_optional_kems(ike::make_ike_policy(tunnel));
   return fmt::format(
@@ -296,7 +336,7 @@ std::string render_swanctl_connection(const proto::TunnelRecord& tunnel,
                                : format_inside_address_notice(tunnel)),
       fmt::arg("interface_settings",
                has_bgp(tunnel) ? fmt::format(interface_template, interface_number) : ""),
-      fmt::arg("secrets", authentication.secrets));
+      fmt::arg("drop_connection", drop_connection), fmt::arg("secrets", authentication.secrets));
 }
 
 }  // namespace ipsecgw

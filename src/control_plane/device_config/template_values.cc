@@ -7,12 +7,14 @@
 
 #include "control_plane/device_config/bgp_values.h"
 #include "control_plane/device_config/device_identities.h"
+#include "control_plane/device_config/discard_prefixes.h"
 #include "control_plane/device_config/tunnel_interface.h"
 #include "control_plane/ike/algorithm_policy.h"
 #include "control_plane/ike/encoding/algorithm_names.h"
 #include "control_plane/ike/limits.h"
 #include "control_plane/store/bgp_settings.h"
 #include "shared/common/inside_address.h"
+#include "shared/common/nested_prefixes.h"
 
 namespace ipsecgw {
 namespace {
@@ -44,9 +46,19 @@ const char* get_identity_type_name(ike::IdentityType type) {
   }
 }
 
+OrderedJson describe_prefixes(const std::vector<IpPrefix>& prefixes) {
+  OrderedJson values = OrderedJson::array();
+  std::ranges::transform(prefixes, std::back_inserter(values), describe_prefix);
+  return values;
+}
+
 Expected<OrderedJson> make_common_values(const DeviceTunnel& tunnel, bool has_ipv6) {
   ASSIGN_OR_RETURN(OrderedJson bgp, make_bgp_values(tunnel, has_ipv6));
+  std::vector<IpPrefix> discard_prefixes = list_discard_prefixes(tunnel);
+  std::erase_if(discard_prefixes,
+                [&](const IpPrefix& prefix) { return !has_ipv6 && !prefix.address.is_ipv4(); });
   return OrderedJson{{"tenant", tunnel.record.tenant()},
+                     {"discard_prefixes", describe_prefixes(discard_prefixes)},
                      {"name", tunnel.record.name()},
                      {"label", get_interface_label(tunnel.record)},
                      {"interface_number", get_interface_number(tunnel.record)},
@@ -107,13 +119,20 @@ class TemplateValueBuilder {
     if (!has_ipv6_ && !gateway_address_.is_ipv4()) {
       return make_refusal("device", "its file needs a gateway with an IPv4 address");
     }
+    if (!gateway_address_.is_ipv4() && !tunnel_.group.accepts_raw_esp() &&
+        !capabilities_.value("has_ipv6_encapsulation", true)) {
+      return make_refusal(
+          "device",
+          "it has no ESP in UDP over IPv6, so the gateway needs raw_esp or an IPv4 address");
+    }
     return {};
   }
 
   // Most devices cannot ask for an identity, so they expect the one that the gateway then sends.
   Expected<void> add_identities() {
     auto identities = TunnelIdentities::create(tunnel_.tenant, record_);
-    if (record_.uses_address_identity() && !values_["must_request_gateway_id"].get<bool>()) {
+    if (record_.uses_address_identity() && !values_["must_request_gateway_id"].get<bool>() &&
+        !capabilities_.value("requests_gateway_id", false)) {
       ASSIGN_OR_RETURN(identities.gateway, ike::Identity::parse(gateway_address_.to_string()));
     }
     RETURN_IF_ERROR(add_identity("device_id", "peer_id", identities.device));
@@ -133,7 +152,9 @@ class TemplateValueBuilder {
       return make_refusal(field,
                           fmt::format("this device's file has no identity of type {}", type));
     }
-    const auto max_size = capabilities_.at("max_identity_size").get<std::size_t>();
+    auto max_size = capabilities_.at("max_identity_size").get<std::size_t>();
+    if (identity.type == ike::IdentityType::key_id)
+      max_size = capabilities_.value("max_key_id_size", max_size);
     if (text.size() > max_size || !has_only_characters(text, identity_symbols)) {
       return make_refusal(field, fmt::format("this device needs at most {} letters, digits or "
                                              "characters of '{}'",
@@ -232,15 +253,31 @@ class TemplateValueBuilder {
     values_["has_omitted_ipv6"] = std::erase_if(selectors.device_prefixes, is_omitted) +
                                       std::erase_if(selectors.gateway_prefixes, is_omitted) >
                                   0;
-    values_["selects_gateway_address"] = std::ranges::any_of(
-        tunnel_.policy_selectors.gateway_prefixes,
-        [this](const IpPrefix& prefix) { return prefix.contains(gateway_address_); });
-    for (const auto& [key, prefixes] :
-         {std::pair("device_prefixes", selectors.device_prefixes),
-          std::pair("network_prefixes", selectors.gateway_prefixes)}) {
-      values_[key] = OrderedJson::array();
-      std::ranges::transform(prefixes, std::back_inserter(values_[key]), describe_prefix);
-    }
+    const auto contains_gateway = [this](const IpPrefix& prefix) {
+      return prefix.contains(gateway_address_);
+    };
+    std::vector<IpPrefix> discard_prefixes = list_discard_prefixes(tunnel_);
+    values_["selects_gateway_address"] =
+        std::ranges::any_of(tunnel_.policy_selectors.gateway_prefixes, contains_gateway) ||
+        std::ranges::any_of(discard_prefixes, contains_gateway);
+    // A filter on the outside interface cannot tell the device's own packets from forwarded ones.
+    std::erase_if(discard_prefixes, [&](const IpPrefix& prefix) {
+      return prefix.length <= 1 || contains_gateway(prefix);
+    });
+    values_["filtered_prefixes"] = describe_prefixes(discard_prefixes);
+    values_["device_prefixes"] = describe_prefixes(selectors.device_prefixes);
+    values_["network_prefixes"] = describe_prefixes(selectors.gateway_prefixes);
+    values_["routed_prefixes"] =
+        describe_prefixes(split_default_prefixes(selectors.gateway_prefixes));
+    std::vector<IpPrefix> nested_prefixes = selectors.device_prefixes;
+    std::erase_if(nested_prefixes, [&](const IpPrefix& prefix) {
+      return std::ranges::none_of(selectors.gateway_prefixes, [&](const IpPrefix& other) {
+        return other.length < prefix.length && is_prefix_within(prefix, other);
+      });
+    });
+    values_["nested_device_prefixes"] = describe_prefixes(nested_prefixes);
+    if (!capabilities_.value("has_default_selector", true) && !has_bgp(record_))
+      selectors.gateway_prefixes = split_default_prefixes(selectors.gateway_prefixes);
     values_["inside_addresses"] = OrderedJson::array();
     for (const InsideAddress& inside : list_inside_addresses(record_)) {
       if (is_omitted(inside.subnet)) continue;

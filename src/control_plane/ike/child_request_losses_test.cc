@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "control_plane/ike/limits.h"
 #include "control_plane/ike/testing/session_pair.h"
 
 namespace ipsecgw::ike {
@@ -295,6 +296,53 @@ TEST_F(RequestLossTest, ReopeningOfTheOnlyChildIsAccepted) {
   run_until_idle();
 
   EXPECT_EQ(get_missing_selectors(), "");
+}
+
+TEST_F(RequestLossTest, KnownIssueEachAddedPrefixGetsAChildWithoutAHandshake) {
+  peer.policy.esp.groups = {DhGroup::none};
+  connect_with_first_prefix();
+  run_for(5s);
+
+  for (std::size_t count = 2; count <= max_established_child_count; ++count) {
+    gateway.policy.remote_prefixes.push_back(
+        IpPrefix::parse(fmt::format("10.1.{}.0/24", 2 * count)).value());
+    change_policy();
+  }
+
+  ASSERT_NE(get_missing_selectors(), "") << "the issue is fixed";
+  GTEST_SKIP() << "expected failure: the last prefix exceeds the limit of children";
+}
+
+TEST_F(RequestLossTest, KnownIssueSuccessorThatThePeerDiscardedIsReplacedWithinSeconds) {
+  gateway.policy.remote_prefixes.pop_back();
+  connect_peer();
+  const Session session_before_rekey = peer.session;
+  peer.start_child_rekey();
+  deliver_from(peer);
+  gateway.output_queue.clear();
+  peer.session = session_before_rekey;
+  gateway.events.clear();
+
+  run_for(10s);
+
+  ASSERT_EQ(gateway.count_events(EventKind::child_created), 0U) << "the issue is fixed";
+  GTEST_SKIP() << "expected failure: the gateway waits 30 s for the peer's retransmissions";
+}
+
+TEST_F(RequestLossTest, KnownIssuePeerThatSleptPastItsSessionNoticesWithinSeconds) {
+  gateway.policy.remote_prefixes.pop_back();
+  connect_peer();
+  is_partitioned = true;
+  gateway.run_step(&Session::check_liveness);
+  run_for(3min);
+  ASSERT_FALSE(gateway.session.is_established());
+  is_partitioned = false;
+
+  peer.run_step(&Session::check_liveness);
+  run_for(30s);
+
+  ASSERT_TRUE(peer.session.is_established()) << "the issue is fixed";
+  GTEST_SKIP() << "expected failure: the gateway has no keys with which to tell the peer";
 }
 
 }  // namespace

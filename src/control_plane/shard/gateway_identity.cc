@@ -36,6 +36,9 @@ void select_initiator_identity(const TunnelRecords& records, unsigned refusal_co
     };
   }
   policy.local_id = *address;
+  // Every tunnel has this identity, so the device would also delete the IKE SA of another tunnel
+  // with the same peer_id (RFC 7296, section 2.4).
+  policy.sends_initial_contact = false;
 }
 
 }  // namespace ipsecgw

@@ -80,12 +80,30 @@ void set_shared_key(const SharedKeyKind& kind, Tunnel& tunnel, const std::string
   kind.encrypt_key(input.context.master_key, input.context.random, as_byte_span(key), tunnel);
 }
 
-// 256 random bits as hexadecimal text, which every device accepts.
-void generate_psk(Tunnel& tunnel, FieldInput& input) {
-  SecretBytes psk(64);
-  input.context.random.fill_bytes(psk);
-  for (std::uint8_t& byte : psk) byte = "0123456789abcdef"[byte % 16];
-  encrypt_psk(input.context.master_key, input.context.random, psk, tunnel);
+// About 256 random bits as hexadecimal text, which every device accepts. Some gateways refuse a
+// key that starts with 0.
+void generate_shared_key(const SharedKeyKind& kind, Tunnel& tunnel, FieldInput& input) {
+  SecretBytes key(64);
+  do {
+    input.context.random.fill_bytes(key);
+  } while (key.front() % 16 == 0);
+  for (std::uint8_t& byte : key) byte = "0123456789abcdef"[byte % 16];
+  kind.encrypt_key(input.context.master_key, input.context.random, key, tunnel);
+}
+
+// An export without secrets has this field, so a tunnel that is created from it gets a ppk too.
+void set_ppk_presence(Tunnel& tunnel, bool has_ppk, FieldInput& input) {
+  if (input.body.has_field(ppk_kind.name) || input.body.has_field(ppk_kind.hex_name)) {
+    if (has_ppk == tunnel.encrypted_ppk().empty())
+      input.body.reject_field("has_ppk", "contradicts the ppk; omit one of them");
+    return;
+  }
+  if (!has_ppk) return;
+  input.depends_on_current_record = true;
+  const auto* current = static_cast<const Tunnel*>(input.current_record);
+  if (current == nullptr || current->encrypted_ppk().empty())
+    return generate_shared_key(ppk_kind, tunnel, input);
+  tunnel.set_encrypted_ppk(current->encrypted_ppk());
 }
 
 // Returns null unless the key is UTF-8 that set_shared_key() accepts.
@@ -145,7 +163,7 @@ Expected<std::string> parse_ppk_id(std::string_view text) {
 
 void add_psk_fields(FieldTable<Tunnel>& fields) {
   add_text_key_field(fields, psk_kind, "Pre-shared key (initially random)");
-  fields.set_computed_default(generate_psk);
+  fields.set_computed_default(std::bind_front(generate_shared_key, psk_kind));
   add_hex_key_field(fields, psk_kind);
   add_text_key_field(fields, ppk_kind, "Post-quantum pre-shared key (RFC 8784), or empty for none");
   add_hex_key_field(fields, ppk_kind);
@@ -157,9 +175,11 @@ void add_psk_fields(FieldTable<Tunnel>& fields) {
       [](const Tunnel& tunnel) {
         return make_nullable(!tunnel.ppk_id().empty(), tunnel.ppk_id());
       });
-  fields.add_status(
-      {"has_ppk", FieldType::boolean, "Whether each handshake must use a ppk", FieldFlag::filter},
-      [](const Tunnel& tunnel) { return !tunnel.encrypted_ppk().empty(); });
+  fields.add_setting({"has_ppk", FieldType::boolean,
+                      "Whether each handshake must use a ppk. true generates one if there is none",
+                      FieldFlag::filter},
+                     ppk_kind.record_path, parse_boolean, set_ppk_presence,
+                     [](const Tunnel& tunnel) { return !tunnel.encrypted_ppk().empty(); });
 }
 
 }  // namespace ipsecgw
