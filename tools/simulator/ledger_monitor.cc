@@ -21,6 +21,13 @@ std::optional<esp::Header> parse_esp_header(ByteSpan datagram) {
   return header && header->spi != 0 ? header : std::nullopt;
 }
 
+// Returns the extended sequence number of header that is nearest to known_number.
+std::uint64_t infer_nearest_number(const esp::Header& header, std::uint64_t known_number) {
+  const auto distance = static_cast<std::int32_t>(header.low_sequence_number - known_number);
+  const std::int64_t number = static_cast<std::int64_t>(known_number) + distance;
+  return number < 0 ? header.low_sequence_number : number;
+}
+
 }  // namespace
 
 LedgerMonitor::LedgerMonitor(Cluster& cluster) : cluster_(cluster) {
@@ -177,13 +184,15 @@ void LedgerMonitor::handle_edge_datagram(const EdgeDatagram& datagram) {
 
 bool LedgerMonitor::record_inbound_packet(ByteSpan packet) {
   const esp::Header header = *esp::parse_header(packet);
-  const std::uint64_t number = header.low_sequence_number;
   Bytes output(packet.size());
   const auto& transforms = records_->inbound_transforms;
   for (auto entry = transforms.lower_bound({header.spi, 0});
        entry != transforms.end() && entry->first.first == header.spi; ++entry) {
     const SaId sa_id = entry->first.second;
     Sa& sa = records_->sas.at(sa_id);
+    const std::uint64_t number = entry->second.uses_esn()
+                                     ? infer_nearest_number(header, sa.highest_sent_number)
+                                     : header.low_sequence_number;
     const auto inner_packet = entry->second.decrypt_packet(number, packet, output);
     if (!inner_packet && !esp::is_authentic(inner_packet.error())) continue;
     sa.highest_sent_number = std::max(sa.highest_sent_number, number);
