@@ -148,12 +148,14 @@ simulation-test: simulator
 	$(SIMULATOR) laptops --count 320
 	$(SIMULATOR) interleavings --stride 7
 	$(SIMULATOR) takeovers
+	$(SIMULATOR) single-faults
 
 simulation-full: simulator
 	$(SIMULATOR) seeds --count 360000
 	$(SIMULATOR) laptops --count 10000
 	$(SIMULATOR) interleavings
 	$(SIMULATOR) takeovers
+	$(SIMULATOR) single-faults --count 43000
 
 simulation-mutants: simulator
 	$(PYTHON) -B scripts/check_mutants.py

@@ -36,6 +36,7 @@ With the store, it also cuts each pair of processes. Two kinds of case check onl
 After the two fixes, it found:
 
 - [A node that receives nothing](bugs/node-that-receives-nothing.md), in every topology.
+- [An evicted node that returns during the cut](bugs/evicted-node-returned-across-a-cut.md), in one case of three sites.
 - The scheduler rewrote a joining node's proposal in every pass, about 1,200 times a second in virtual time. The node refused some members, and those replaced each other by their ledger counts. A proposal now changes only if its usable members do.
 
 Two failures came from the first version of the enumeration itself:

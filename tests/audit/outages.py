@@ -53,9 +53,9 @@ class OutageInjector(FaultInjector):
                 for name in self._random.sample(names, count)]
 
     def _sample_store_outage(self) -> list[list[Fault]]:
-        # "block receives of" is KnownIssueNodeThatReceivesNothingNeedsAScheduler.
         faults = [*self._sample_faults(self._list_loaded_nodes(), 2,
-                                       ("kill", "pause", "cut off", "block sends of")),
+                                       ("kill", "pause", "cut off", "block sends of",
+                                        "block receives of")),
                   *self._sample_faults(self._list_names("controller"), 2),
                   *self._sample_faults(self._list_names("frontend"), 1)]
         return [self._sample_faults(self._list_names("store"), self._random.randint(2, 3)),

@@ -76,10 +76,11 @@ TEST(TwoDomainTest, DomainThatLosesItsLinksInTurnKeepsEverySa) {
   EXPECT_EQ(cluster.trace.get_result().violation, "");
 }
 
-// A paused node resumes as no member, so it answers the ledger's rounds but no poll.
+// A paused node resumes as no member, so it answers the ledger's rounds but no poll. Only a
+// scheduler would remove it from the directory.
 TEST(TwoDomainTest, OwnerFailsOverWithoutTheStoreAfterItsWitnessesHaveFailedOver) {
   Simulation simulation(
-      {.node_count = 5, .failure_domains = {"a", "b", "c", "a", "b", "a", "a", "a", "b", "b"}});
+      {.node_count = 5, .failure_domains = {"c", "c", "c", "a", "b", "a", "a", "a", "b", "b"}});
   Cluster& cluster = simulation.cluster;
   for (std::size_t count = 0; count < cluster.nodes.size(); ++count) {
     simulation.fleet.create_tunnel({.packets_per_second = {20, 20}});
@@ -91,6 +92,8 @@ TEST(TwoDomainTest, OwnerFailsOverWithoutTheStoreAfterItsWitnessesHaveFailedOver
                                .unknown_ratio = 1,
                                .is_watch_stalled = true});
   const AvailabilityMonitor monitor(cluster, simulation.fleet);
+  cluster.find_scheduler()->crash_process();
+  simulation.run_for(2s);
   for (Process* witness : {&cluster.nodes[3], &cluster.nodes[4]}) {
     const Task resume = pause_processes(cluster, {witness});
     simulation.run_for(1s);

@@ -66,6 +66,7 @@ Evictions FailureDetector::select_evictions(const std::set<IncarnationId>& lossy
   snapshot.reachability = find_connected_set(snapshot);
   record_report_times(snapshot);
   extend_hold_downs(snapshot);
+  hold_down_unheard_owners(snapshot);
 
   Evictions evictions;
   const std::vector<bool> has_settled = find_settled_members(snapshot);
@@ -173,12 +174,40 @@ void FailureDetector::extend_hold_downs(const Snapshot& snapshot) {
   }
 }
 
+// A front end reports a new owner only after first_response_timeout. A node that returned sooner
+// would get tunnels that the front end across a cut cannot reach, so each one has to confirm it.
+void FailureDetector::hold_down_unheard_owners(const Snapshot& snapshot) {
+  std::vector<const proto::FrontendStatus*> observers;
+  for (const auto& [frontend, report] : reports_.frontends.get_reports()) {
+    const auto member = snapshot.indexes_by_incarnation.find(frontend);
+    if (member == snapshot.indexes_by_incarnation.end() || !reports_.frontends.is_recent(report) ||
+        snapshot.reachability[member->second] == Reachability::cut_off) {
+      continue;
+    }
+    observers.push_back(&report.status);
+  }
+  // Without an active node, no report can decide between front ends that hear different nodes.
+  if (snapshot.indexes_by_owner.empty()) return;
+  for (const auto& [node, report] : reports_.nodes.get_reports()) {
+    const OwnerId owner = to_owner_id(report.status.owner());
+    if (!report.status.has_former_owner() || snapshot.indexes_by_owner.contains(owner)) continue;
+    const proto::NodeRecord* record = state_.nodes.find_record(owner);
+    const auto hears_owner = [&](const proto::FrontendStatus* status) {
+      return std::ranges::count(status->responsive_joining_owners(), owner, to_owner_id) != 0;
+    };
+    if (record != nullptr && record->state() == proto::OWNER_STATE_JOINING &&
+        !std::ranges::all_of(observers, hears_owner)) {
+      hold_down_.extend_hold_down(node, timings_.heartbeat_interval);
+    }
+  }
+}
+
 void FailureDetector::add_eviction(const Snapshot& snapshot, std::size_t index,
                                    Evictions& evictions) {
   const MemberGraph::Vertex& vertex = snapshot.vertices[index];
   const MemberGraph::Identity& identity = snapshot.identities[index];
   domain_eviction_times_.emplace(vertex.domain, liveness_.get_observed_time());
-  // Joining tests the links to the scheduler and the witnesses, but not those to front ends.
+  // A link to a front end that has failed by itself may do so again, soon after it passes a probe.
   const std::vector<std::size_t> reporters = snapshot.list_connected_reporters(index);
   const auto is_frontend = [&](std::size_t end) {
     return snapshot.vertices[end].role == Role::frontend;

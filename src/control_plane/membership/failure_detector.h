@@ -40,6 +40,7 @@ class FailureDetector {
   void exclude_lossy_frontends(const Snapshot& snapshot, const std::set<IncarnationId>& frontends,
                                Evictions& evictions);
   void extend_hold_downs(const Snapshot& snapshot);
+  void hold_down_unheard_owners(const Snapshot& snapshot);
   void add_eviction(const Snapshot& snapshot, std::size_t index, Evictions& evictions);
 
   [[nodiscard]] bool is_failure_confirmed(const Snapshot& snapshot, std::size_t index) const;

@@ -142,6 +142,25 @@ TEST_F(MembershipFailureTest, FrontendThatMissesSeveralDomainsIsOutUntilItReache
   EXPECT_TRUE(loop.run_until(has_rejoined, 300ms));
 }
 
+// The nodes hear the front end that is held down, so the dead one is not evicted for silence.
+TEST_F(MembershipFailureTest, HeldDownFrontendReplacesTheLastMemberOfItsGroup) {
+  Frontend& frontend = start_frontend("frontend-0");
+  start_frontend("frontend-1");
+  ASSERT_TRUE(start_pool(5, 5));
+  nodes["node-2"]->responsive_frontend_groups = {"default"};
+  for (const char* name : {"node-0", "node-1"}) {
+    *frontend.status.add_silent_owners() = to_proto(nodes[name]->get_owner());
+  }
+  loop.run_for(3s);
+  ASSERT_EQ(state.frontends.get_entries().size(), 1U);
+
+  frontends.erase("frontend-1");
+  loop.run_for(1500ms);
+
+  ASSERT_EQ(state.frontends.get_entries().size(), 1U);
+  EXPECT_EQ(state.frontends.get_entries().begin()->second.record.name(), "frontend-0");
+}
+
 TEST_F(MembershipFailureTest, FrontendsThatAreCutOffEvictNobodyEvenWhileTheyRecover) {
   start_frontend("frontend-0");
   start_frontend("frontend-1");
@@ -229,6 +248,23 @@ TEST_F(MembershipFailureTest, NodeThatFailedProbesStaysJoiningUntilEveryFrontend
 
   frontend.status.clear_silent_owners();
   EXPECT_TRUE(wait_for_state(owner, proto::OWNER_STATE_ACTIVE, 200ms));
+}
+
+TEST_F(MembershipFailureTest, NodeThatWitnessesReportedReturnsOnlyOnceEveryFrontendHasHeardIt) {
+  Frontend& frontend = start_frontend("frontend-0");
+  start_frontend("frontend-1");
+  ASSERT_TRUE(start_pool(5, 5));
+  const OwnerId former_owner = place_tunnel("node-0");
+  frontend.hears_joining_owners = false;
+  nodes["node-0"]->get_ledger().set_paused(true);
+  ASSERT_TRUE(wait_for_state(former_owner, OWNER_STATE_SEALED, 500ms));
+  nodes["node-0"]->get_ledger().set_paused(false);
+  const auto has_rejoined = [&] { return state.is_owner_active(nodes["node-0"]->get_owner()); };
+  EXPECT_FALSE(loop.run_until(has_rejoined, 3s));
+
+  frontend.hears_joining_owners = true;
+
+  EXPECT_TRUE(loop.run_until(has_rejoined, 200ms));
 }
 
 TEST_F(MembershipFailureTest, PacesEvictionOfManyDomainsButNotOfTheFirst) {

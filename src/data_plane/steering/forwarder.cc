@@ -60,6 +60,7 @@ TimePoint Forwarder::finish_iteration(TimePoint current_time) {
     events_.failed_owners = table_.list_unconfirmed_failures();
     events_.target_digest = table_.get_target_digest();
     events_.unpublished_targets = table_.take_unpublished_targets();
+    events_.responsive_joining_owners = node_links_.list_responsive_joining_owners(table_);
     events_.link_losses = node_links_.list_link_losses();
     events_.edge_input = std::exchange(edge_input_, {});
     events_.node_count = node_links_.count_expected_nodes(table_);

@@ -27,6 +27,7 @@ struct ForwarderEvents {
   std::vector<OwnerId> failed_owners;                    // As in SteeringSubscription.
   std::uint64_t target_digest = 0;                       // Likewise.
   std::vector<proto::TunnelTarget> unpublished_targets;  // See SteeringTable.
+  std::vector<OwnerId> responsive_joining_owners;
   std::vector<proto::LinkLoss> link_losses;
   EdgeInput edge_input;
   TrafficCount received_count;

@@ -228,6 +228,9 @@ void FrontendControl::send_status(const ForwarderEvents& events) {
   status.set_steered_byte_count(events.received_count.byte_count);
   status.mutable_link_losses()->Add(events.link_losses.begin(), events.link_losses.end());
   for (const OwnerId& owner : *events.silent_owners) *status.add_silent_owners() = to_proto(owner);
+  for (const OwnerId& owner : events.responsive_joining_owners) {
+    *status.add_responsive_joining_owners() = to_proto(owner);
+  }
   transport_.send_to_controllers(message);
 }
 

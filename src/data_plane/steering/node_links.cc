@@ -89,6 +89,7 @@ TimePoint NodeLinks::probe_nodes(const SteeringTable& table, TimePoint current_t
       const OwnerId owner = schedule_.front().owner;
       schedule_.pop_front();
       schedule_.push_back({owner, current_time + liveness_.get_timings().heartbeat_interval});
+      nodes_.at(owner).is_optional = table.is_node_optional(owner);
       probe_node(owner, table.has_tunnels(owner));
       probe_for_loss(owner, current_time);
       next_burst_time_ = current_time + burst_interval;
@@ -253,9 +254,19 @@ std::vector<proto::LinkLoss> NodeLinks::list_link_losses() const {
   return losses;
 }
 
+std::vector<OwnerId> NodeLinks::list_responsive_joining_owners(const SteeringTable& table) const {
+  std::vector<OwnerId> owners;
+  for (const auto& [owner, node] : nodes_) {
+    if (node.probe.is_responsive() && table.is_node_optional(owner)) owners.push_back(owner);
+  }
+  std::ranges::sort(owners);
+  return owners;
+}
+
 void NodeLinks::set_silent(const OwnerId& owner, Node& node, bool is_silent) {
   node.probe.is_silent = is_silent;
-  poller_.set_silent(owner, is_silent);
+  // A joining node has nothing to fail over, and could not join once it had left the table.
+  poller_.set_silent(owner, is_silent && !node.is_optional);
   if (is_silent) {
     silent_owners_.insert(owner);
   } else {

@@ -49,6 +49,9 @@ class NodeLinks final : public SteeringTable::Listener {
 
   // Returns the owners with a worker that has not answered for failure_timeout.
   [[nodiscard]] const std::set<OwnerId>& get_silent_owners() const { return silent_owners_; }
+  // Returns, sorted, the responsive nodes that are joining or drained.
+  [[nodiscard]] std::vector<OwnerId> list_responsive_joining_owners(
+      const SteeringTable& table) const;
   // Returns the running measurements that have lost a probe.
   [[nodiscard]] std::vector<proto::LinkLoss> list_link_losses() const;
   // Whether the node of worker is in the table, has answered a probe and is not silent.
@@ -83,6 +86,7 @@ class NodeLinks final : public SteeringTable::Listener {
     std::vector<LinkMemberId> workers;
     ProbeState probe;
     bool has_tunnels = false;
+    bool is_optional = false;  // As SteeringTable::is_node_optional() at the latest probe.
     std::optional<ProbeResponseKind> kind;
     Endpoint endpoint;  // Of the first worker, which gets the loss probes.
     LossDetector loss;

@@ -47,10 +47,16 @@ MembershipCluster::Frontend& MembershipCluster::start_frontend(const std::string
   record.set_failure_domain(member.failure_domain);
   record.mutable_group()->set_name("default");
   frontend.timer.start_periodic(
-      LivenessTimings(default_failure_timeout).heartbeat_interval, [&frontend] {
+      LivenessTimings(default_failure_timeout).heartbeat_interval, [this, &frontend] {
         frontend.status.set_sequence_number(frontend.status.sequence_number() + 1);
         proto::ControlMessage message;
-        *message.mutable_frontend_status() = frontend.status;
+        proto::FrontendStatus& status = *message.mutable_frontend_status() = frontend.status;
+        for (const auto& [owner, entry] : state.nodes.get_entries()) {
+          if (frontend.hears_joining_owners && entry.record.state() == proto::OWNER_STATE_JOINING &&
+              std::ranges::count(status.silent_owners(), owner, to_owner_id) == 0) {
+            *status.add_responsive_joining_owners() = to_proto(owner);
+          }
+        }
         frontend.transport->send_to_controllers(message);
       });
   return frontend;

@@ -16,7 +16,8 @@ class MembershipCluster {
     explicit Frontend(EventLoop& event_loop) : timer(event_loop) {}
 
     std::unique_ptr<Transport> transport;
-    proto::FrontendStatus status;  // Sent periodically.
+    proto::FrontendStatus status;      // Sent periodically.
+    bool hears_joining_owners = true;  // Except the silent_owners of status.
     Timer timer;
   };
 
