@@ -47,11 +47,12 @@ bool FrontendRegistry::is_replaced(const proto::FrontendRecord& frontend) const 
   });
 }
 
-// A group without a member is better served by a front end that reaches only some nodes.
+// A group without a running member is better served by a front end that reaches only some nodes.
 bool FrontendRegistry::is_held_down(const proto::FrontendRecord& frontend) const {
   return hold_down_.is_held_down(to_incarnation_id(frontend.incarnation())) &&
          std::ranges::any_of(context_.state.frontends.get_entries(), [&](const auto& entry) {
-           return entry.second.record.group().name() == frontend.group().name();
+           return entry.second.record.group().name() == frontend.group().name() &&
+                  !reports_.frontends.is_silent(entry.first);
          });
 }
 
