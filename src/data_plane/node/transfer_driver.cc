@@ -400,6 +400,7 @@ void TransferDriver::handle_request(const proto::ReleaseRequest& request, const 
   const bool may_have_packets_in_flight =
       !tunnel->sas.is_empty() && tunnel->ownership.get_phase() == OwnershipPhase::active;
   if (!may_have_packets_in_flight) return release_tunnel(*tunnel, request.epoch());
+  tunnel->ownership.accept_release(request.epoch());
   tunnel->drain.handle_release_request(request.epoch(), request.is_steered());
   advance_drain(*tunnel, current_time);
 }

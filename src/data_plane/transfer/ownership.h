@@ -39,6 +39,10 @@ class Ownership {
   [[nodiscard]] bool can_release(Epoch epoch) const {
     return epoch > fence_ || (epoch == fence_ && (is_release_repeatable_ || is_takeover_));
   }
+  // Requires can_release(epoch), which then stays true until the fence changes, even if the
+  // takeover is confirmed. The caller has named its successor, and releases once its packets have
+  // drained.
+  void accept_release(Epoch epoch) { is_release_repeatable_ |= epoch == fence_; }
   // Requires can_release(epoch). The caller then sends its counters to the target of epoch.
   void release(Epoch epoch);
 
@@ -53,7 +57,7 @@ class Ownership {
   Epoch acquired_epoch_ = 0;
   OwnershipPhase phase_ = OwnershipPhase::idle;
   bool is_takeover_ = false;
-  bool is_release_repeatable_ = false;  // release() was the last to set the fence.
+  bool is_release_repeatable_ = false;  // A release to the epoch of the fence was accepted.
 };
 
 }  // namespace ipsecgw

@@ -21,6 +21,18 @@ TEST(OwnershipTest, StartsEachEpochOnce) {
   EXPECT_EQ(ownership.get_phase(), OwnershipPhase::collecting);
 }
 
+TEST(OwnershipTest, TakeoverFinishesAReleaseThatItAcceptedBeforeItsConfirmation) {
+  Ownership ownership;
+  ASSERT_TRUE(ownership.start_acquire(5, /*is_takeover=*/true));
+  ownership.accept_release(5);
+
+  ownership.confirm_takeover();
+
+  EXPECT_TRUE(ownership.can_release(5));
+  ASSERT_TRUE(ownership.start_acquire(6));
+  EXPECT_FALSE(ownership.can_release(6));
+}
+
 TEST(OwnershipTest, TakeoverYieldsToItsOwnEpochUntilItIsConfirmed) {
   Ownership ownership;
   ASSERT_TRUE(ownership.start_acquire(5, /*is_takeover=*/true));
