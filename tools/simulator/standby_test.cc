@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "control_plane/scheduler/testing/admin_requests.h"
 #include "control_plane/shard/session_committer.h"
 #include "shared/common/proto_conversion.h"
 #include "simulator/availability_monitor.h"
@@ -183,6 +184,40 @@ TEST_F(StandbyTest, NodeThatReceivesNothingFailsOverWithoutControllers) {
 
   expect_traffic_within(1s);
   end_fault();
+}
+
+// The former standby has missed its wipe and wins the claim. Only a controller can tell the present
+// one, to which the front ends steer, to ask for the counters.
+TEST_F(StandbyTest, KnownIssueRevokedCopyThatWinsTheClaimNeedsAController) {
+  connect_tunnels(1);
+  control_network.set_message_rewriter([](proto::ControlMessage& message) {
+    if (message.tunnel_commands().standbys_size() == 1 &&
+        !message.tunnel_commands().standbys(0).has_sa_set()) {
+      message.mutable_tunnel_commands()->clear_standbys();
+    }
+  });
+  const Process* former_standby = cluster.find_node(get_placement().standby());
+  fleet.apply_change(make_set_draining({former_standby->get_name()}, true), [] {});
+  run_for(5s);
+  Process* standby = cluster.find_node(get_placement().standby());
+  ASSERT_NE(standby, former_standby);
+  for (Process& controller : cluster.controllers) controller.crash_process();
+
+  const Task end_fault = add_two_way_fault(
+      cluster.network, {.sources = {standby->get_address()},
+                        .destinations = collect_addresses(list_processes(cluster.nodes)),
+                        .release_time = cluster.loop.get_time() + 1500ms});
+  crash_node(get_placement().worker());
+  run_for(2s);
+  end_fault();
+  const TimePoint start_time = cluster.loop.get_time();
+  run_for(3s);
+
+  const NodeProcess& winner =
+      *std::ranges::find(cluster.nodes, former_standby->get_name(), &Process::get_name);
+  ASSERT_EQ(winner.get_program()->get_counters(0).ledger_entry_count, 1U);
+  ASSERT_FALSE(fleet.has_delivered_since(0, start_time)) << "the issue is fixed";
+  GTEST_SKIP() << "expected failure: the tunnel has not failed over";
 }
 
 TEST_F(StandbyTest, DeletedTunnelIsNotActivated) {

@@ -421,6 +421,12 @@ TEST_F(TunnelPlacementTest, StandbyAvoidsTheOwnersFailureDomainWhileAMoveWaits) 
   records.assignment = &move;
 
   EXPECT_EQ(WorkerSelector(state).select_standby(records), get_worker(1));
+
+  // Nor does a fallback in another domain replace the standby.
+  proto::NodeRecord fallback_node = *state.nodes.find_record(get_worker(2).owner);
+  fallback_node.mutable_node()->set_failure_domain("third");
+  put_record(state.nodes, get_worker(2).owner, fallback_node);
+  EXPECT_EQ(WorkerSelector(state).select_standby(records), get_worker(1));
 }
 
 TEST_F(TunnelPlacementTest, ControllerKeepsAStandbyCopyOfALaterPlacement) {

@@ -46,7 +46,8 @@ WorkerId WorkerSelector::select_standby(const TunnelRecords& records) const {
   if (is_usable(fallback) && to_owner_id(records.assignment->worker().owner()) == owner) {
     return fallback;
   }
-  const std::array candidates{fallback, to_worker_id(records.placement->standby())};
+  // The present standby has its copy already, and the move will end the need for any.
+  const std::array candidates{to_worker_id(records.placement->standby()), fallback};
   for (const WorkerId& candidate : candidates) {
     if (is_usable(candidate) &&
         state_.nodes.find_record(candidate.owner)->node().failure_domain() != domain) {

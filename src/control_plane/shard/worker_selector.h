@@ -17,9 +17,9 @@ class WorkerSelector {
   explicit WorkerSelector(const ClusterState& state);
 
   // Returns the standby that the placement should name, or a WorkerId of zero if there is none: the
-  // scheduler's fallback, or else the present standby, or else any other worker. It is in the
-  // owner's failure domain only if the scheduler has chosen that for this owner, or no other
-  // exists. Requires a placement whose owner has a record.
+  // fallback that the scheduler has chosen for this owner, or else a worker in another failure
+  // domain if there is one. Of those it prefers the present standby, and then the fallback.
+  // Requires a placement whose owner has a record.
   [[nodiscard]] WorkerId select_standby(const TunnelRecords& records) const;
   // Returns a worker for a tunnel that has no candidate left, or nullopt if no node is usable.
   [[nodiscard]] std::optional<WorkerId> select_replacement(TunnelIndex index) const;
