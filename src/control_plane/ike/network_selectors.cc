@@ -148,16 +148,22 @@ TunnelSelectors make_bgp_selectors(const proto::TunnelRecord& tunnel,
 
 }  // namespace
 
+std::vector<IpPrefix> list_route_prefixes(const proto::NetworkRecord& network) {
+  std::vector<IpPrefix> prefixes;
+  for (const proto::VxlanRoute& route : network.routes()) {
+    prefixes.push_back(to_ip_prefix(route.prefix()));
+  }
+  if (network.summarizes_host_routes()) return summarize_host_routes(prefixes);
+  return prefixes;
+}
+
 std::vector<IpPrefix> list_selector_prefixes(const proto::NetworkRecord& network) {
   std::vector<IpPrefix> prefixes;
   for (const proto::IpPrefix& selector : network.selectors()) {
     prefixes.push_back(to_ip_prefix(selector));
   }
   if (!prefixes.empty()) return prefixes;
-  for (const proto::VxlanRoute& route : network.routes()) {
-    prefixes.push_back(to_ip_prefix(route.prefix()));
-  }
-  if (network.summarizes_host_routes()) prefixes = summarize_host_routes(prefixes);
+  prefixes = list_route_prefixes(network);
   if (prefixes.size() > ChildSelectors::max_list_size) return summarize_prefixes(prefixes);
   return prefixes;
 }

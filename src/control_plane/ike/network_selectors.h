@@ -9,6 +9,9 @@
 
 namespace ipsecgw::ike {
 
+// Returns the prefixes of network's routes, with many host routes summarized.
+[[nodiscard]] std::vector<IpPrefix> list_route_prefixes(const proto::NetworkRecord& network);
+
 // Returns the prefixes that stand for network in traffic selectors: its configured ones, or else
 // prefixes that contain its routes and fit one TS payload.
 [[nodiscard]] std::vector<IpPrefix> list_selector_prefixes(const proto::NetworkRecord& network);

@@ -14,9 +14,7 @@ namespace {
 
 // A wide selector, which static offices need for learned routes, must not become a default route.
 std::vector<IpPrefix> list_selected_routes(const proto::NetworkRecord& network) {
-  proto::NetworkRecord routes_only = network;
-  routes_only.clear_selectors();
-  std::vector<IpPrefix> routes = list_outermost_prefixes(ike::list_selector_prefixes(routes_only));
+  std::vector<IpPrefix> routes = list_outermost_prefixes(ike::list_route_prefixes(network));
   if (network.selectors().empty()) return routes;
   const std::vector<IpPrefix> selectors =
       list_outermost_prefixes(ike::list_selector_prefixes(network));

@@ -131,6 +131,17 @@ TEST_F(BgpPoliciesTest, AdvertisesWhatRoutesAndSelectorsBothCover) {
   EXPECT_THAT(list_exports(), ElementsAre("10.2.0.0/16 []"));
 }
 
+TEST_F(BgpPoliciesTest, AdvertisesMoreRoutesThanFitTheSelectorsOfAChildSa) {
+  std::vector<std::string> routes{"10.2.0.0/24"};
+  for (int number = 0; number < 255; ++number)
+    routes.push_back(fmt::format("10.200.{}.0/24", number));
+
+  for (const Texts& selectors : {Texts(), Texts{"10.0.0.0/8"}}) {
+    set_network(Texts(routes.begin(), routes.end()), selectors);
+    EXPECT_THAT(list_exports(), testing::SizeIs(routes.size()));
+  }
+}
+
 TEST_F(BgpPoliciesTest, DefaultRouteHidesNoOtherRoute) {
   set_network({"0.0.0.0/0", "10.2.0.0/16", "10.2.1.0/24", "fd00:2::/64"});
   EXPECT_THAT(list_exports(), ElementsAre("0.0.0.0/0 []", "10.2.0.0/16 []", "fd00:2::/64 []"));
