@@ -102,7 +102,7 @@ Every page of the manual was reread with the same question, except those about t
 | The `store` commands asked only the members for the generation | Wrong result. Reproduced | [Fixed](store-generations.md). `test_store_commands_learn_of_the_repair_from_a_controller` |
 | `tunnel diagnose` failed a silent VTEP if another answered | Wrong result, because a working router may be silent. Reproduced | It is `unknown`, and named. `test_vtep_that_answers_no_probe_is_named_but_not_failed` |
 | A wider static prefix admits sources that another tunnel has learned | Wrong result within one tenant's network | [Open](bugs/covering-tunnel-sends-from-learned-prefix.md) after an attempt |
-| A controller's death loses entries of the connection log | Loss | [Open](bugs/connection-log-loses-entries-with-its-controller.md) after an attempt |
+| A controller's death loses entries of the connection log | Loss | [Fixed](bugs/connection-log-loses-entries-with-its-controller.md) at the second attempt |
 | A record of totals that is cut to one byte reads as empty | No longer true: [format 3](record-checksums.md#store-format-3) finds it damaged | Removed |
 | A node's death loses all its unstored counts while the store is down | No longer true: controllers keep [copies](usage-copies.md) | Corrected |
 | Two rare [resets of a BGP session](bgp-tcp.md#what-remains) | Each needs several faults, and the device connects again | The manual lacked the first |

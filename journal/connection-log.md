@@ -20,7 +20,10 @@ In `ConnectionLogTest`, two controllers store 10,000 entries of one tenant, at 1
 ## Decisions
 
 - Entries follow the committed session record, and not IKE's events. The events also fire for a reauthentication's old SA, and again when a step is repeated after a takeover.
-- The holder of the tunnel's shard records them, because it knows the reason of a disconnection. The price is that its death loses about a second of entries.
-- A write without an answer is repeated unchanged. After a conflict, the chunk's random tag says whether the first attempt was applied, so no entry is stored twice.
-- The same tag is in each cursor. After a restore, a cursor is refused instead of skipping entries.
+- Every controller derives each entry, and keeps it until it reads the same change in the log. The holder of the tunnel's shard writes it, because it knows the reason of a disconnection.
+  Another controller writes its copy when it gets the shard, or after 30 s with a store. At first only the holder had an entry, which [lost and repeated entries](bugs/connection-log-loses-entries-with-its-controller.md).
+- A controller appends only directly after the last chunk that it has read, so no entry is stored twice, also if a write had no answer.
+- An entry names its change by the tunnel's uid and the two versions of the session record between which it happened. Two entries of one kind are the same if those ranges overlap.
+  One version would not do, because a controller that lags skips versions. An ID in the session record would do, but every commit and every node would carry it.
+- Each chunk has a random tag, which is in each cursor. After a restore, a cursor is refused instead of skipping entries.
 - Failed sign-ins are not entries. A stranger could otherwise push a tenant's history out of the budget.

@@ -14,6 +14,8 @@ using testing::IsEmpty;
 using testing::SizeIs;
 
 struct ConnectionLogTest : testing::Test {
+  static constexpr TunnelIndex common_index = 2;  // Each controller holds its shard.
+
   ConnectionLogTest() {
     for (const char* name : {"acme", "globex"}) put_tenant(name, 1);
     for (ShardIndex index = 0; index < shard_count; ++index) {
@@ -22,6 +24,8 @@ struct ConnectionLogTest : testing::Test {
                                                    first.transport->get_local_member().incarnation);
       }
     }
+    second.state.shard_holders.set_holder(get_shard_index(common_index),
+                                          second.transport->get_local_member().incarnation);
   }
 
   template <typename Key, typename Record>
@@ -43,7 +47,9 @@ struct ConnectionLogTest : testing::Test {
     proto::ConnectionLogEntry entry;
     entry.set_unix_milliseconds(loop.get_wall_time().time_since_epoch() / 1ms);
     entry.set_name(name);
-    writer.add_entry(tenant, 1, entry);
+    entry.mutable_change()->set_tunnel_uid(++entry_count);
+    entry.mutable_change()->set_version(1);
+    writer.add_entry(tenant, 1, common_index, entry);
   }
 
   const proto::ConnectionLogRecord& get_log(const std::string& tenant) const {
@@ -88,12 +94,14 @@ struct ConnectionLogTest : testing::Test {
     put_record(first.state.tunnels, index, tunnel);
     proto::SessionRecord session;
     session.set_state_id(1);
+    session.set_sa_set_version(1);
     *session.mutable_peer() = to_proto(Endpoint::parse("203.0.113.1:500").value());
     put_record(first.state.sessions, index, session);
     second.state.shard_holders.set_holder(get_shard_index(index),
                                           second.transport->get_local_member().incarnation);
   }
 
+  std::uint64_t entry_count = 0;
   VirtualEventLoop loop;
   MemoryStore store;
   MemoryNetwork network;
@@ -243,16 +251,55 @@ TEST_F(ConnectionLogTest, OnlyTheShardsHolderRecordsEachChange) {
                                  testing::HasSubstr("the session was ended")));
 }
 
-TEST_F(ConnectionLogTest, KnownIssueEntryOutlivesItsController) {
+TEST_F(ConnectionLogTest, EntryOutlivesItsController) {
   std::optional<ConnectionRecorder> recorder(std::in_place, first.context);
   const ConnectionRecorder successor(second.context);
   connect_tunnel_and_move_shard();
 
   recorder.reset();
+  loop.run_for(2s);
+
+  EXPECT_THAT(read_names("acme"), ElementsAre("office"));
+}
+
+TEST_F(ConnectionLogTest, EntryOutlivesItsControllerIfTheNextHolderHasNoCopy) {
+  const ConnectionRecorder recorder(second.context);
+  connect_tunnel_and_move_shard();
+  second.state.shard_holders.set_holder(get_shard_index(1), IncarnationId::generate(second.random));
+
   loop.run_for(1min);
 
-  ASSERT_THAT(first.state.connection_logs.get_entries(), IsEmpty()) << "the issue is fixed";
-  GTEST_SKIP() << "expected failure: only the dead controller had the entry";
+  EXPECT_THAT(read_names("acme"), ElementsAre("office"));
+}
+
+// Each controller believes that it holds the shard. first sees the changes late, and not all.
+TEST_F(ConnectionLogTest, ControllerThatResumesRepeatsNoEntry) {
+  const ConnectionRecorder recorder(first.context);
+  const ConnectionRecorder successor(second.context);
+  connect_tunnel_and_move_shard();
+  const auto apply_session = [](TestController& controller, std::uint64_t version,
+                                std::string_view peer) {
+    proto::SessionRecord session;
+    session.set_state_id(100 + version);
+    session.set_sa_set_version(version);
+    if (!peer.empty()) *session.mutable_peer() = to_proto(Endpoint::parse(peer).value());
+    ASSERT_TRUE(controller.state.sessions.apply_unstored(1, session));
+  };
+  const std::vector<std::string_view> peers{"", "203.0.113.2:500", "203.0.113.2:500", "", ""};
+  for (std::size_t index = 0; index < peers.size(); ++index) {
+    apply_session(second, index + 2, peers[index]);
+    loop.run_for(2s);
+  }
+
+  apply_session(first, 4, peers[2]);
+  apply_session(first, 6, peers[4]);
+  loop.run_for(1min);
+
+  std::vector<std::string> kinds;
+  for (const auto& entry : read_entries("acme", get_log("acme").end_number())) {
+    kinds.push_back(proto::ConnectionLogEntry::Kind_Name(entry.kind()));
+  }
+  EXPECT_THAT(kinds, ElementsAre("CONNECTED", "DISCONNECTED", "CONNECTED", "DISCONNECTED"));
 }
 
 TEST_F(ConnectionLogTest, EntryOfAControllerThatWasCutOffIsStoredOnce) {

@@ -1,5 +1,4 @@
-// Derives the entries of the connection log from the changes of the tunnels in this controller's
-// shards.
+// Derives the entries of the connection log from the changes of all tunnels.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -28,7 +27,8 @@ class ConnectionRecorder {
                              const Stored<proto::SessionRecord>* current);
   void handle_tunnel_change(TunnelIndex index, const Stored<proto::TunnelRecord>* previous,
                             const Stored<proto::TunnelRecord>* current);
-  void add_entry(const proto::TunnelRecord& tunnel, Entry::Kind kind, const proto::Endpoint& peer,
+  void add_entry(const proto::TunnelRecord& tunnel, Entry::Kind kind,
+                 proto::ConnectionChange change, const proto::Endpoint& peer,
                  std::string reason = "");
 
   ControllerContext& context_;
