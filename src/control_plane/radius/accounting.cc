@@ -10,6 +10,8 @@ namespace ipsecgw::radius {
 namespace {
 
 constexpr std::string_view accounting_event = "radius_accounting_failed";
+// Above the time that a controller which resumes from a pause needs to update its mirror.
+constexpr Duration start_state_retention = 1min;
 
 }  // namespace
 
@@ -34,11 +36,11 @@ void Accounting::handle_tunnel_change(const Stored<proto::TunnelRecord>* previou
   if (was_open) {
     const TunnelIndex index = previous->record.index();
     update_order_.erase({update_times_.extract(index).mapped(), index});
-    send_status(previous->record, Status::stop);
+    send_stop(previous->record);
   }
   if (!is_open) return;
   schedule_update(current->record);
-  if (is_started_) send_status(current->record, Status::start);
+  if (is_started_) send_start(current->record);
 }
 
 // The updates are at multiples of the interval from the session's start, so that a controller that
@@ -62,16 +64,55 @@ void Accounting::send_due_updates() {
     const TunnelIndex index = update_order_.extract(update_order_.begin()).value().second;
     const proto::TunnelRecord& session = *context_.state.tunnels.find_record(index);
     schedule_update(session);
-    if (holds_shard(context_, index)) send_status(session, Status::update);
+    if (!holds_shard(context_, index)) continue;
+    if (std::optional<Request> request = create_request(session, Status::update)) {
+      start_request(session.tenant(), std::move(*request));
+    }
   }
   if (update_order_.empty()) update_timer_.cancel();
 }
 
-void Accounting::send_status(const proto::TunnelRecord& session, Status status) {
+void Accounting::send_start(const proto::TunnelRecord& session) {
+  std::optional<Request> request = create_request(session, Status::start);
+  if (!request) return;
+  const auto state = std::make_shared<StartState>();
+  request->is_sender = [state, is_sender = std::move(request->is_sender)] {
+    state->is_sent = state->is_sent || is_sender();
+    return state->is_sent;
+  };
+  const auto handle_end = [this, state] {
+    state->is_finished = true;
+    if (state->send_stop) state->send_stop();
+    context_.loop.post_delayed_task(start_state_retention, [state] {});
+  };
+  if (start_request(session.tenant(), std::move(*request), handle_end)) {
+    starts_[session.index()] = state;
+  }
+}
+
+void Accounting::send_stop(const proto::TunnelRecord& session) {
+  const auto entry = starts_.extract(session.index());
+  const std::shared_ptr<StartState> start = entry ? entry.mapped().lock() : nullptr;
+  std::optional<Request> request = create_request(session, Status::stop);
+  if (!request) return;
+  if (start) {
+    auto send_own_stop = [this, tenant = session.tenant(), stop = *request]() mutable {
+      stop.is_sender = [] { return true; };
+      start_request(tenant, std::move(stop));
+    };
+    if (start->is_finished) return send_own_stop();
+    start->send_stop = std::move(send_own_stop);
+    if (start->is_sent) return;
+  }
+  start_request(session.tenant(), std::move(*request));
+}
+
+std::optional<Request> Accounting::create_request(const proto::TunnelRecord& session,
+                                                  Status status) const {
   const proto::RemoteEndpointRecord* endpoint = channel_.find_accounting_endpoint(session.vni());
   if (endpoint == nullptr || endpoint->tenant() != session.tenant() ||
       endpoint->disables_radius_accounting()) {
-    return;
+    return std::nullopt;
   }
   const proto::RemoteSession& details = session.remote_session();
   const auto unix_seconds =
@@ -106,21 +147,32 @@ void Accounting::send_status(const proto::TunnelRecord& session, Status status) 
     packet.add_text(AttributeType::class_value, value);
   }
   if (status != Status::start) add_usage(session, packet);
+  return request;
+}
 
-  const bool is_sender = request.is_sender();
-  const auto handle_outcome = [this, vni = endpoint->vni(),
-                               uid = endpoint->uid()](const Expected<Reply>& reply) {
-    const proto::RemoteEndpointRecord* current = context_.state.endpoints.find_record(vni);
-    if (reply || current == nullptr || current->uid() != uid) return;
-    report_event_(*current, accounting_event, reply.error().message);
+bool Accounting::start_request(const std::string& tenant, Request request,
+                               std::function<void()> handle_end) {
+  const auto report_failure = [this, vni = request.vni,
+                               uid = request.endpoint_uid](const std::string& message) {
+    const proto::RemoteEndpointRecord* endpoint = context_.state.endpoints.find_record(vni);
+    if (endpoint != nullptr && endpoint->uid() == uid) {
+      report_event_(*endpoint, accounting_event, message);
+    }
   };
-  if (!client_.start_request(session.tenant(), std::move(request),
-                             scope_.bind_callback(handle_outcome)) &&
-      is_sender) {
-    report_event_(*endpoint, accounting_event,
-                  fmt::format("a request was dropped, because {} wait for an answer",
-                              Client::max_accounting_request_count));
+  const auto handle_outcome = [report_failure,
+                               handle_end = std::move(handle_end)](const Expected<Reply>& reply) {
+    if (!reply) report_failure(reply.error().message);
+    if (handle_end) handle_end();
+  };
+  const bool is_sender = request.is_sender();
+  if (client_.start_request(tenant, std::move(request), scope_.bind_callback(handle_outcome))) {
+    return true;
   }
+  if (is_sender) {
+    report_failure(fmt::format("a request was dropped, because {} wait for an answer",
+                               Client::max_accounting_request_count));
+  }
+  return false;
 }
 
 void Accounting::add_usage(const proto::TunnelRecord& session, Packet& packet) const {

@@ -21,11 +21,25 @@ class Accounting {
  private:
   enum class Status : std::uint8_t { start = 1, stop = 2, update = 3 };
 
+  // A controller that lags can send a Start after another one has sent the Stop. So the one that
+  // has sent a Start also sends the Stop, and only after the Start has ended.
+  struct StartState {
+    bool is_sent = false;  // By this controller.
+    bool is_finished = false;
+    std::function<void()> send_stop;  // Set if the session has ended before is_finished.
+  };
+
   void handle_tunnel_change(const Stored<proto::TunnelRecord>* previous,
                             const Stored<proto::TunnelRecord>* current);
   void schedule_update(const proto::TunnelRecord& session);
   void send_due_updates();
-  void send_status(const proto::TunnelRecord& session, Status status);
+  [[nodiscard]] std::optional<Request> create_request(const proto::TunnelRecord& session,
+                                                      Status status) const;
+  void send_start(const proto::TunnelRecord& session);
+  void send_stop(const proto::TunnelRecord& session);
+  // handle_end runs if this controller has sent request, once it is answered or has failed.
+  bool start_request(const std::string& tenant, Request request,
+                     std::function<void()> handle_end = {});
   void add_usage(const proto::TunnelRecord& session, Packet& packet) const;
 
   ControllerContext& context_;
@@ -34,6 +48,7 @@ class Accounting {
   EventReporter report_event_;
   absl::btree_map<TunnelIndex, TimePoint> update_times_;
   absl::btree_set<std::pair<TimePoint, TunnelIndex>> update_order_;  // The same entries.
+  absl::btree_map<TunnelIndex, std::weak_ptr<StartState>> starts_;   // Of open sessions.
   Timer update_timer_{context_.loop};
   bool is_started_ = false;
   Subscription subscription_;

@@ -342,6 +342,32 @@ TEST_F(RadiusTest, UnansweredStopOutlivesALateRestartOfItsSender) {
   EXPECT_THAT(list_accounting_statuses(), ElementsAre(2));
 }
 
+TEST_F(RadiusTest, RepeatedStartIsFollowedByTheStop) {
+  server.silent_addresses = {server_address};
+  put_session();
+  loop.run_for(10s);
+  server.silent_addresses.clear();
+  server.requests.clear();
+
+  put_session(/*is_deleted=*/true);
+  loop.run_for(1min);
+
+  EXPECT_THAT(list_accounting_statuses(), ElementsAre(1, 2));
+}
+
+// The first controller has resumed from a pause, in which the next holder has sent both.
+TEST_F(RadiusTest, FormerHolderThatHasSentTheStartAlsoSendsTheStop) {
+  put_session();
+  loop.run_for(100ms);
+  grant_shards(1);
+  controllers[1].reset();
+
+  put_session(/*is_deleted=*/true);
+  loop.run_for(1min);
+
+  EXPECT_THAT(list_accounting_statuses(), ElementsAre(1, 2));
+}
+
 TEST_F(RadiusTest, RemovedServerGetsEachStopAndCanDisconnectNothing) {
   proto::NetworkRecord network = *state.networks.find_record(vni);
   network.set_service_address(to_proto(service_address));
