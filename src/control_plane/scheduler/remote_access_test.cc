@@ -253,6 +253,21 @@ TEST_F(RemoteAccessTest, NetworkHasTheServiceAddressWhileItsEndpointHasAServer) 
   EXPECT_THAT(get_network()->service_peers(), IsEmpty());
 }
 
+TEST_F(RemoteAccessTest, NetworkThatReplacesADamagedRecordHasTheServiceAddress) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
+  ASSERT_EQ(set_radius_server(true), "ok");
+  const Vni vni = state.get_networks_by_name().at({"acme", "prod"});
+  control_plane.get_controller(0).service.reset();
+  control_plane.put_raw_value(state.networks.get_condition(vni).key, "damaged");
+  control_plane.elect_scheduler(0);
+
+  ASSERT_EQ(get_outcome(make_create_network({"acme", "prod"}, vni)), "ok");
+
+  const proto::NetworkRecord& network = *state.networks.find_record(vni);
+  EXPECT_EQ(network.service_address(), to_proto(IpAddress::parse("10.9.0.0").value()));
+  EXPECT_THAT(network.service_peers(), SizeIs(1));
+}
+
 TEST_F(RemoteAccessTest, RevokedUserBlocksTheRadiusUserWithAnyRealm) {
   ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
   ASSERT_EQ(set_radius_server(true), "ok");

@@ -11,6 +11,25 @@
 namespace ipsecgw {
 namespace {
 
+void copy_service(const proto::RemoteEndpointRecord& endpoint, proto::NetworkRecord& network) {
+  network.set_service_address(endpoint.service_address());
+  network.clear_service_peers();
+  for (const proto::Endpoint& server : endpoint.radius_servers()) {
+    network.add_service_peers(server.address());
+  }
+}
+
+// An endpoint outlives a damaged record of its network.
+proto::NetworkRecord add_network_service(proto::NetworkRecord network,
+                                         const RemoteAccessCatalog& remote_access) {
+  const auto endpoint = remote_access.get_endpoints().find(network.vni());
+  if (endpoint != remote_access.get_endpoints().end() &&
+      endpoint->second.tenant() == network.tenant()) {
+    copy_service(endpoint->second, network);
+  }
+  return network;
+}
+
 // Whether the tunnel has an IKE SA whose stored state lacks its former_reauth_lifetime_seconds.
 bool has_missed_former_lifetime(const ClusterState& state, const proto::TunnelRecord& tunnel) {
   const auto* session = state.sessions.find_entry(tunnel.index());
@@ -182,7 +201,7 @@ Expected<Change> ResourceModel::dispatch_request(const proto::AdminRequest& requ
       return delete_tenant(request.delete_tenant());
     case proto::AdminRequest::kCreateNetwork:
       RETURN_IF_ERROR(reserve_frontend_group(request.create_network()));
-      return catalog_.create_network(request.create_network());
+      return catalog_.create_network(add_network_service(request.create_network(), remote_access_));
     case proto::AdminRequest::kUpdateNetwork:
       return update_network(request.update_network());
     case proto::AdminRequest::kChangeRoutes:
@@ -372,10 +391,7 @@ Expected<Change> ResourceModel::update_network_service(const QualifiedName& name
                   absl::c_any_of((*endpoint)->address_pools(), [&](const proto::IpPrefix& pool) {
                     return pool.address() == network.service_address() && pool.length() <= 30;
                   });
-    values.set_service_address((*endpoint)->service_address());
-    for (const proto::Endpoint& server : (*endpoint)->radius_servers()) {
-      values.add_service_peers(server.address());
-    }
+    copy_service(**endpoint, values);
   }
   if (may_retain || (network.service_address() == values.service_address() &&
                      absl::c_equal(network.service_peers(), values.service_peers()))) {
