@@ -137,6 +137,28 @@ def test_static_office_reaches_the_allowed_range_of_a_bgp_office(
                    f"{source} reaches {destination}")
 
 
+def test_offices_outside_the_selectors_reach_each_other_despite_a_default_route(
+        network: BgpNetwork, resources: contextlib.ExitStack) -> None:
+    network.cluster.run_json(f"network update {network.path}", transit="on", selector=CLOUD_PREFIX)
+    network.toggle_route("0.0.0.0/0")
+    ends = []
+    for number in (1, 2):
+        router = BgpRouter(network, resources, f"dc{number}", 65_000 + number)
+        prefix = get_site_prefix(number)
+        router.namespace.run_commands(f"ip route delete local {SITE_PREFIX} dev lo",
+                                      f"ip route add local {prefix} dev lo")
+        router.announce_prefix(prefix)
+        router.start_daemon(BIRD)
+        ends.append((router, prefix))
+
+    for (sender, source), (receiver, destination) in itertools.permutations(ends):
+        wait_until(lambda: destination in sender.list_installed_prefixes(),
+                   f"{sender.tunnel} has learned {destination}")
+        wait_until(lambda: probe_path(sender.namespace, get_prefix_host(source),
+                                      receiver.namespace, get_prefix_host(destination)),
+                   f"{source} reaches {destination}")
+
+
 @pytest.mark.one_data_path
 def test_radius_server_in_a_bgp_office_learns_the_service_address(
         site: NamespaceSite, resources: contextlib.ExitStack) -> None:

@@ -10,14 +10,17 @@ namespace ipsecgw {
 struct HostedTunnelSettings {
   // Whether a packet to destination goes to a front end, which finds its tunnel or drops it.
   [[nodiscard]] bool is_transit(const IpAddress& destination) const {
-    return (allows_transit && !routes.is_behind_vtep(destination)) ||
+    return (allows_transit &&
+            (!routes.is_behind_vtep(destination) || is_reachable_only_by_transit(destination))) ||
            service_address == destination;
   }
   // Whether address is outside the network's selectors, and behind a VTEP or a laptop's. A tunnel
-  // with BGP gets routes to the pools whatever the selectors. Requires has_selectors.
-  [[nodiscard]] bool is_excluded(const IpAddress& address) const {
+  // with BGP gets routes to the pools whatever the selectors. is_transit_packet says that address
+  // is behind a tunnel, although a route to a VTEP may contain it. Requires has_selectors.
+  [[nodiscard]] bool is_excluded(const IpAddress& address, bool is_transit_packet) const {
     return !is_within(selectors, address) &&
-           (routes.is_behind_vtep(address) || (!has_bgp && is_in_address_pool(address)));
+           ((!is_transit_packet && routes.is_behind_vtep(address)) ||
+            (!has_bgp && is_in_address_pool(address)));
   }
   // Whether address may be that of a host behind a VTEP or behind any tunnel of the network.
   [[nodiscard]] bool may_be_assigned(const IpAddress& address) const {
@@ -49,6 +52,11 @@ struct HostedTunnelSettings {
   std::uint64_t child_lifetime_bytes = 0;
 
  private:
+  // The selectors keep address from its VTEP, but another tunnel may have learned a longer prefix.
+  // Only front ends know those.
+  [[nodiscard]] bool is_reachable_only_by_transit(const IpAddress& address) const {
+    return has_selectors && !is_within(selectors, address) && is_within(tunnel_prefixes, address);
+  }
   static bool is_within(const std::vector<IpPrefix>& prefixes, const IpAddress& address) {
     const IpPrefix host{address, static_cast<std::uint8_t>(address.get_bit_count())};
     return find_covering_prefix(prefixes, host) != nullptr;

@@ -34,6 +34,7 @@ NetworkConfiguration::NetworkConfiguration(const proto::NetworkRecord& record)
     : uid_(record.uid()),
       gateway_mac_(to_mac_address(record.gateway_mac())),
       service_(read_service(record)) {
+  std::ranges::transform(record.address_pools(), std::back_inserter(address_pools_), to_ip_prefix);
   std::vector<IpPrefix> prefixes;
   for (const proto::VxlanRoute& route : record.routes()) {
     vteps_.push_back(to_endpoint(route.vtep()));

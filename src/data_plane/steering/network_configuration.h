@@ -47,6 +47,9 @@ class NetworkConfiguration {
   [[nodiscard]] std::span<const Endpoint> get_vteps() const { return vteps_; }
   // Returns null if the network has no service address.
   [[nodiscard]] const NetworkService* get_service() const { return service_.get(); }
+  [[nodiscard]] const std::vector<IpPrefix>& get_address_pools() const { return address_pools_; }
+  // Returns the length of the longest route that contains address, or -1.
+  [[nodiscard]] int get_route_length(const IpAddress& address) const;
 
   // Whether the gateway answers the ARP request or neighbor solicitation of requester for target.
   // It answers only the network's routers, and only for addresses that no tenant host should have:
@@ -64,8 +67,6 @@ class NetworkConfiguration {
   // Returns the index of the longest route that contains address among the one at index and its
   // ancestors, or -1.
   [[nodiscard]] int find_ancestor(int index, const IpAddress& address) const;
-  // Returns the length of the longest route that contains address, or -1.
-  [[nodiscard]] int get_route_length(const IpAddress& address) const;
 
   absl::InlinedVector<Endpoint, 1> vteps_;
   NetworkUid uid_ = 0;
@@ -73,6 +74,7 @@ class NetworkConfiguration {
   std::vector<MacAddress> router_macs_;
   std::vector<IpAddress> first_hosts_;
   std::vector<Route> routes_;
+  std::vector<IpPrefix> address_pools_;
   std::shared_ptr<const NetworkService> service_;
 };
 

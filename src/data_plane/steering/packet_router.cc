@@ -384,6 +384,12 @@ PacketRouter::Verdict PacketRouter::steer_transit_datagram(const ReceivedRecord&
       network->get_entry().uid != record.network_uid) {
     return make_unexpected(DropReason::vni_mismatch);
   }
+  // A worker does not know whether an address outside the selectors is in a learned prefix.
+  const auto info = parse_ip_packet(record.payload.subspan(vxlan_headers_size));
+  if (info && network->is_behind_vtep(info->destination)) {
+    drop_accounts_.count_tunnel_drop(record.tunnel_index, DropReason::selector_mismatch);
+    return make_unexpected(DropReason::selector_mismatch);
+  }
   SteeringPacket packet{.source = network->get_entry().first_vtep,
                         .size = static_cast<std::uint32_t>(record.payload.size()),
                         .is_from_tenant = true};
@@ -398,7 +404,8 @@ PacketRouter::Verdict PacketRouter::steer_transit_datagram(const ReceivedRecord&
   const LinkRecord header{.type = LinkRecordType::tenant_packet,
                           .tunnel_index = packet.tunnel_index,
                           .vni = packet.vni,
-                          .network_uid = record.network_uid};
+                          .network_uid = record.network_uid,
+                          .is_transit = true};
   // It has no sender, because both tunnels may be on one worker.
   return steer_record(packet, {header, /*sender=*/{}, record.payload.subspan(vxlan_headers_size)});
 }

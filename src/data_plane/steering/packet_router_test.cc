@@ -69,7 +69,9 @@ TEST_F(PacketRouterTest, SteersIpv6TransitBetweenTunnelsOfOneWorker) {
 
   EXPECT_THAT(
       workers_[2].records,
-      ElementsAre(Pair(LinkRecord{.type = tenant_packet, .tunnel_index = 4, .vni = 200}, packet)));
+      ElementsAre(
+          Pair(LinkRecord{.type = tenant_packet, .tunnel_index = 4, .vni = 200, .is_transit = true},
+               packet)));
   EXPECT_EQ(counters_.drops.get_count(DropReason::no_route), 1U);
 }
 
@@ -90,10 +92,53 @@ TEST_F(PacketRouterTest, SteersTransitOnlyToAnotherTunnelOfTheSameNetwork) {
 
   EXPECT_THAT(
       workers_[0].records,
-      ElementsAre(Pair(LinkRecord{.type = tenant_packet, .tunnel_index = 1, .vni = 100}, packet)));
+      ElementsAre(
+          Pair(LinkRecord{.type = tenant_packet, .tunnel_index = 1, .vni = 100, .is_transit = true},
+               packet)));
   EXPECT_THAT(workers_[2].records, IsEmpty());
   EXPECT_EQ(counters_.drops.get_count(DropReason::no_route), 1U);
   EXPECT_EQ(counters_.drops.get_count(DropReason::vni_mismatch), 2U);
+}
+
+TEST_F(PacketRouterTest, RefusesTransitToAnAddressWhoseLongestPrefixLeadsToAVtep) {
+  start_forwarding();
+  proto::SteeringUpdate update = make_next_update();
+  proto::NetworkRecord& network = *update.add_networks();
+  network = make_network_record(100, "198.51.100.2:4789");
+  const proto::VxlanRoute route = network.routes(0);
+  for (const char* prefix : {"0.0.0.0/0", "10.1.1.128/25"}) {
+    *(*network.add_routes() = route).mutable_prefix() = to_proto(make_prefix(prefix));
+  }
+  apply_update(update);
+  for (const char* destination : {"10.1.1.5:2", "10.1.1.200:2", "192.0.2.1:2"}) {
+    workers_[0].port.write_record(
+        frontend_link_id_, {.type = transit_datagram, .tunnel_index = 2},
+        encapsulate_packet(100, make_udp_packet("10.1.2.5:1", destination)));
+  }
+  receive_segments(workers_[0]);
+  finish_iteration();
+
+  EXPECT_THAT(workers_[0].records, testing::SizeIs(1));
+  EXPECT_EQ(counters_.drops.get_count(DropReason::selector_mismatch), 2U);
+}
+
+TEST_F(PacketRouterTest, UnleasedAddressOfAPoolHasNoRoute) {
+  start_forwarding();
+  for (const bool has_pool : {true, false}) {
+    proto::SteeringUpdate update = make_next_update();
+    proto::NetworkRecord& network = *update.add_networks();
+    network = make_network_record(100, "198.51.100.2:4789");
+    if (has_pool) *network.add_address_pools() = to_proto(make_prefix("10.1.1.128/25"));
+    apply_update(update);
+    workers_[0].port.write_record(
+        frontend_link_id_, {.type = transit_datagram, .tunnel_index = 2},
+        encapsulate_packet(100, make_udp_packet("10.1.2.5:1", "10.1.1.200:2")));
+    receive_segments(workers_[0]);
+    finish_iteration();
+
+    EXPECT_THAT(workers_[0].records, testing::SizeIs(has_pool ? 0 : 1));
+    EXPECT_EQ(counters_.drops.get_count(DropReason::no_route), 1U);
+  }
 }
 
 TEST_F(PacketRouterTest, RefusesTransitFromAnEarlierNetworkOfTheSameVniAndIndex) {
@@ -110,7 +155,8 @@ TEST_F(PacketRouterTest, RefusesTransitFromAnEarlierNetworkOfTheSameVniAndIndex)
   receive_segments(workers_[0]);
   finish_iteration();
 
-  const LinkRecord expected{.type = tenant_packet, .tunnel_index = 1, .vni = 100, .network_uid = 8};
+  const LinkRecord expected{
+      .type = tenant_packet, .tunnel_index = 1, .vni = 100, .network_uid = 8, .is_transit = true};
   EXPECT_THAT(workers_[0].records, ElementsAre(Pair(expected, packet)));
   EXPECT_EQ(counters_.drops.get_count(DropReason::vni_mismatch), 1U);
 }

@@ -23,6 +23,7 @@ enum {
   // A route is zero for none, a tunnel index, or this flag and the prefix length of a tunnel group.
   route_group_flag = 0x40000000,
   service_route = 0x20000000,  // The route of a network's service address.
+  discard_route = 0x10000000,  // That of an address pool, whose leases have longer prefixes.
 
   // A tunnel's target is the slot of its worker, above which is that of its standby. Zero is none.
   worker_slot_bits = 16,

@@ -217,6 +217,7 @@ IPSECGW_STEERING_INLINE enum SteeringVerdict route_inner_packet(
         context, network_key_group, packet->vni, destination, is_ipv4, route - route_group_flag);
     route = group ? select_group_tunnel(group, flow_hash) : 0;
   }
+  if (route == discard_route) route = 0;
   packet->tunnel_index = route == service_route ? 0 : route;
   return route != 0 ? verdict_accepted : verdict_no_route;
 }

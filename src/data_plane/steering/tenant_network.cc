@@ -4,6 +4,9 @@ namespace ipsecgw {
 namespace {
 
 constexpr NetworkValue empty_value{};
+// Any tunnel's route to the same prefix precedes it, as the lease of a pool with one address does.
+constexpr RoutePreference pool_preference{
+    .is_withdrawn = true, .is_learned = true, .is_stale = true, .priority = UINT32_MAX};
 static_assert(max_equal_route_count == route_slot_count);
 
 unsigned get_length_offset(const IpAddress& address) {
@@ -44,6 +47,12 @@ void TenantNetwork::set_configuration(NetworkConfiguration configuration) {
   }
   if (const NetworkService* service = configuration_.get_service()) {
     add_route({service->address, 32}, service_route);
+  }
+  for (const IpPrefix& pool : previous.get_address_pools()) {
+    remove_route(pool, discard_route, pool_preference.is_learned);
+  }
+  for (const IpPrefix& pool : configuration_.get_address_pools()) {
+    add_route(pool, discard_route, pool_preference);
   }
   commit_routes();
 }
@@ -88,8 +97,8 @@ int TenantNetwork::get_match_length(const IpAddress& address) const {
   while (true) {
     const auto successor = prefixes_.upper_bound(bound);
     if (successor == prefixes_.begin()) return -1;
-    const IpPrefix& prefix = std::prev(successor)->first;
-    if (prefix.contains(address)) return prefix.length;
+    const auto& [prefix, entry] = *std::prev(successor);
+    if (prefix.contains(address)) return entry.route == discard_route ? -1 : prefix.length;
     if (prefix.address.get_family() != address.get_family()) return -1;
     while (!bound.contains(prefix.address)) {
       bound.address = address.fill_host_bits(--bound.length, false);

@@ -35,8 +35,14 @@ class TenantNetwork {
 
   [[nodiscard]] bool is_configured() const { return !configuration_.is_empty(); }
   [[nodiscard]] bool has_routes() const { return !prefixes_.empty(); }
-  // Returns the length of the longest prefix that contains address, or -1.
+  // Returns the length of the longest prefix that contains address, or -1 if there is none or it is
+  // an address pool.
   [[nodiscard]] int get_match_length(const IpAddress& address) const;
+  // Whether the longest prefix that contains address is that of a route to a VTEP.
+  [[nodiscard]] bool is_behind_vtep(const IpAddress& address) const {
+    const int route_length = configuration_.get_route_length(address);
+    return route_length >= 0 && route_length > get_match_length(address);
+  }
   [[nodiscard]] const NetworkConfiguration& get_configuration() const { return configuration_; }
 
   [[nodiscard]] const NetworkEntry& get_entry() const { return entry_; }

@@ -54,7 +54,8 @@ Expected<void, DropReason> RelayAdapter::return_packet(FrontendId frontend, cons
        .vni = packet.vni,
        .network_uid = packet.network_uid,
        .ds_field = packet.is_esp ? packet.outer_ds_field : std::uint8_t{0},
-       .is_from_aggregate = packet.is_from_aggregate},
+       .is_from_aggregate = packet.is_from_aggregate,
+       .is_transit = packet.is_transit},
       packet.bytes);
   return {};
 }

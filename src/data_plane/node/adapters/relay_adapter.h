@@ -21,6 +21,7 @@ inline void append_packet(const ReceivedRecord& record, std::vector<Packet>& pac
   packet.source = record.endpoint;
   packet.is_esp = record.type == LinkRecordType::esp_packet;
   packet.is_from_aggregate = record.is_from_aggregate;
+  packet.is_transit = record.is_transit;
   packet.is_forwarded = record.is_forwarded;
   packet.outer_ds_field = record.ds_field;
 }

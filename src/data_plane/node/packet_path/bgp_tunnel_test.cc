@@ -6,6 +6,7 @@
 #include "shared/common/packed_prefixes.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/packet/tcp_header.h"
+#include "shared/packet/tcp_segment.h"
 #include "shared/packet/testing/test_packets.h"
 
 namespace ipsecgw {
@@ -127,6 +128,40 @@ TEST_P(BgpTunnelTest, EncryptsThePacketsOfItsOwnShardOnly) {
                           .decrypt_in_place(1, edge.peer_datagrams[0].payload);
   ASSERT_TRUE(packet.has_value());
   EXPECT_EQ(packet->info.destination, make_address("169.254.10.2"));
+  EXPECT_EQ(get_counters(worker).outbound.packets.get_value(), 0);
+}
+
+TEST_P(BgpTunnelTest, SegmentAboveTheMtuIsDividedAndKeepsItsHopLimit) {
+  constexpr std::size_t mtu = 576;
+  constexpr std::size_t hop_limit_offset = 8;
+  command.mutable_spec()->set_mtu(mtu);
+  place_tunnel(worker);
+  const Bytes payload(max_tcp_segment_size, 7);
+  proto::ControlMessage message;
+  proto::HostPacket& host_packet = *message.mutable_host_packets()->add_packets();
+  host_packet.set_tunnel_index(test_tunnel_index);
+  host_packet.set_tunnel_uid(command.spec().tunnel_uid());
+  host_packet.set_worker_index(worker.index);
+  host_packet.set_ip_packet(
+      copy_to_string(build_tcp_packet({.source = {make_address("169.254.10.1"), bgp_tcp_port},
+                                       .destination = {make_address("169.254.10.2"), 1024},
+                                       .acknowledgement = 1,
+                                       .payload = payload})));
+  send_message(worker.owner, message);
+  loop.run_for(settle_time);
+
+  std::size_t stream_size = 0;
+  for (auto& datagram : edge.peer_datagrams) {
+    const auto packet = esp::Transform::create_outbound(sa.parameters())
+                            .decrypt_in_place(++sequence_number, datagram.payload);
+    ASSERT_TRUE(packet.has_value());
+    EXPECT_LE(packet->bytes.size(), mtu);
+    EXPECT_EQ(packet->bytes[hop_limit_offset], 255);
+    const TcpSegment segment = parse_tcp_packet(packet->bytes).value();
+    EXPECT_EQ(segment.sequence, stream_size);
+    stream_size += segment.payload.size();
+  }
+  EXPECT_EQ(stream_size, payload.size());
   EXPECT_EQ(get_counters(worker).outbound.packets.get_value(), 0);
 }
 

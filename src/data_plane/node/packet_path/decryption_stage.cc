@@ -113,7 +113,8 @@ PacketResult DecryptionStage::forward_packet(HostedTunnel& tunnel, const Install
   if (!tunnel.is_source_allowed(info.source)) [[unlikely]] {
     RETURN_IF_ERROR(handle_unrouted_source(tunnel, inner_packet));
   }
-  if (tunnel.settings.has_selectors && tunnel.settings.is_excluded(info.destination)) {
+  if (tunnel.settings.has_selectors &&
+      tunnel.settings.is_excluded(info.destination, tunnel.settings.is_transit(info.destination))) {
     return make_unexpected(DropReason::selector_mismatch);
   }
   RETURN_IF_ERROR(decapsulate_ecn(bytes, packet.outer_ds_field));

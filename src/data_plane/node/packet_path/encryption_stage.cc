@@ -8,11 +8,11 @@
 namespace ipsecgw {
 
 Expected<InstalledSa*, DropReason> EncryptionStage::select_sa(const HostedTunnel& tunnel,
-                                                              ByteSpan packet,
+                                                              const Packet& packet,
                                                               const IpPacketInfo& info) {
   InstalledSa* sa = tunnel.sas.find_outbound_sa(info);
   if (sa == nullptr) [[unlikely]] {
-    const auto reply = parse_reversed_quote(packet, info);
+    const auto reply = parse_reversed_quote(packet.bytes, info);
     if (reply) sa = tunnel.sas.find_outbound_sa(*reply);
   }
   if (sa == nullptr) {
@@ -23,8 +23,10 @@ Expected<InstalledSa*, DropReason> EncryptionStage::select_sa(const HostedTunnel
     return make_unexpected(DropReason::selector_mismatch);
   }
   if (tunnel.settings.has_selectors) [[unlikely]] {
-    const auto reply = parse_reversed_quote(packet, info);
-    if (tunnel.settings.is_excluded(reply ? reply->source : info.source)) {
+    const auto reply = parse_reversed_quote(packet.bytes, info);
+    // A generated packet is a part of an admitted one, or answers one.
+    if (tunnel.settings.is_excluded(reply ? reply->source : info.source,
+                                    packet.is_transit || packet.is_generated)) {
       return make_unexpected(DropReason::selector_mismatch);
     }
   }
@@ -34,7 +36,7 @@ Expected<InstalledSa*, DropReason> EncryptionStage::select_sa(const HostedTunnel
 PacketResult EncryptionStage::encrypt_packet(HostedTunnel& tunnel, const Packet& packet) {
   if (egress_switches_.is_switching(tunnel)) return context_.hold_packet(tunnel, packet);
   ASSIGN_OR_RETURN(const IpPacketInfo& info, parse_ip_packet(packet.bytes));
-  ASSIGN_OR_RETURN(InstalledSa* const sa, select_sa(tunnel, packet.bytes, info));
+  ASSIGN_OR_RETURN(InstalledSa* const sa, select_sa(tunnel, packet, info));
   const ByteSpan bytes = packet.bytes.first(info.total_size);
   if (!can_decrement_hop_limit(bytes) ||
       bytes.size() > context_.path_mtus.get_outbound_mtu(tunnel, *sa)) [[unlikely]] {
@@ -78,8 +80,10 @@ PacketResult EncryptionStage::send_packet(HostedTunnel& tunnel, InstalledSa& sa,
   return packet.size();
 }
 
-void EncryptionStage::encrypt_generated_packet(HostedTunnel& tunnel, ByteSpan packet) {
-  const PacketResult result = encrypt_packet(tunnel, make_generated_packet(tunnel, packet));
+void EncryptionStage::encrypt_generated_packet(HostedTunnel& tunnel, ByteSpan bytes, bool is_bgp) {
+  Packet packet = make_generated_packet(tunnel, bytes);
+  packet.is_bgp = is_bgp;
+  const PacketResult result = encrypt_packet(tunnel, packet);
   if (!result) context_.count_drop(tunnel, result.error());
 }
 
@@ -106,7 +110,8 @@ std::optional<PacketResult> EncryptionStage::enforce_limits(HostedTunnel& tunnel
   PacketBuffer<> fragments = std::exchange(spare_buffer_, {});
   const auto reserve_fragment = [&](std::size_t size) { return fragments.append_packet(size); };
   std::optional<PacketResult> result = bytes.size();
-  if (packet.is_from_aggregate && can_segment_tcp_packet(bytes, info, mtu)) {
+  // A controller does not know the MTU, and no ICMP error reaches it.
+  if ((packet.is_from_aggregate || packet.is_bgp) && can_segment_tcp_packet(bytes, info, mtu)) {
     segment_tcp_packet(bytes, info, reserve_fragment, mtu);
   } else if (!can_fragment_packet(bytes, info)) {
     result = reject_packet({IcmpErrorKind::too_big, mtu}, DropReason::above_tunnel_mtu);
@@ -115,7 +120,9 @@ std::optional<PacketResult> EncryptionStage::enforce_limits(HostedTunnel& tunnel
   } else {
     fragment_ipv4_packet(bytes, info, mtu, reserve_fragment);
   }
-  for (const auto& [fragment] : fragments.get_packets()) encrypt_generated_packet(tunnel, fragment);
+  for (const auto& [fragment] : fragments.get_packets()) {
+    encrypt_generated_packet(tunnel, fragment, packet.is_bgp);
+  }
   fragments.clear_packets();
   spare_buffer_ = std::move(fragments);
   return result;

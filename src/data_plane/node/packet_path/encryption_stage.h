@@ -25,12 +25,12 @@ class EncryptionStage {
   // For both, tunnel is forwarding and has an egress.
   [[nodiscard]] PacketResult encrypt_packet(HostedTunnel& tunnel, const Packet& packet);
   // Sends a packet that the worker has made, or counts its drop.
-  void encrypt_generated_packet(HostedTunnel& tunnel, ByteSpan packet);
+  void encrypt_generated_packet(HostedTunnel& tunnel, ByteSpan bytes, bool is_bgp);
 
   // The steps that the fast path shares. packet is what info describes, and may end with padding
   // only in the first.
   [[nodiscard]] static Expected<InstalledSa*, DropReason> select_sa(const HostedTunnel& tunnel,
-                                                                    ByteSpan packet,
+                                                                    const Packet& packet,
                                                                     const IpPacketInfo& info);
   // Returns a datagram of the output for the ESP packet, with packet at the payload's offset.
   [[nodiscard]] Expected<MutableByteSpan, DropReason> copy_to_output(const HostedTunnel& tunnel,

@@ -60,7 +60,7 @@ FastEncryption::Selection FastEncryption::select_uncovered_sa(const HostedTunnel
   const auto info = parse_ip_packet(packet.bytes);
   // The selection for a fragment changes the SA, so it must not be repeated by the stage.
   if (!info || info->is_fragment) return {};
-  InstalledSa* sa = EncryptionStage::select_sa(tunnel, packet.bytes, *info).value_or(nullptr);
+  InstalledSa* sa = EncryptionStage::select_sa(tunnel, packet, *info).value_or(nullptr);
   if (sa == nullptr || !records_.update_outbound_record(*sa)) return {};
   return {sa, info->total_size, is_tcp_syn(packet.bytes.first(info->total_size), *info)};
 }

@@ -28,6 +28,7 @@ struct Packet {
   bool is_esp = false;
   bool is_steered = false;         // It has passed no thread of its ingress.
   bool is_from_aggregate = false;  // Cut from a TCP aggregate, so it may be cut again.
+  bool is_transit = false;         // Another tunnel has sent it, and no VTEP.
   bool is_forwarded = false;       // The tunnel's previous worker has returned it.
   bool is_expedited = false;       // Set by its admission, and for ESP corrected by its decryption.
   bool is_generated = false;       // The gateway's own, so no front end has sent it.

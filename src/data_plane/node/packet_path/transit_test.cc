@@ -110,5 +110,29 @@ TEST(TransitSelectorsTest, PoolOutsideTheNetworksSelectorsCarriesNothing) {
   EXPECT_EQ(cluster.edge.peer_datagrams.size(), 2U);
 }
 
+// The route has 10.2.0.65, which another tunnel may have learned.
+TEST(TransitSelectorsTest, AddressOutsideTheSelectorsMayBeBehindATunnelWithBgp) {
+  NodeCluster cluster;
+  proto::TunnelSpec& spec = *cluster.command.mutable_spec();
+  spec.mutable_network()->set_allows_transit(true);
+  *spec.mutable_network()->add_selectors() = to_proto(make_prefix("10.2.0.0/26"));
+  *spec.add_tunnel_prefixes() = to_proto(make_prefix("0.0.0.0/0"));
+  cluster.place_tunnel(cluster.get_worker(0));
+
+  cluster.frontends[0].steer_packet(
+      make_esp_record(), make_esp_packet(cluster.command.sa_set().child_sas(0), 1,
+                                         make_udp_packet("10.1.0.1:9", "10.2.0.65:53", 100)));
+  for (const bool is_transit : {false, true}) {
+    LinkRecord record = make_tenant_record();
+    record.is_transit = is_transit;
+    cluster.frontends[0].steer_packet(record, make_udp_packet("10.2.0.65:53", "10.1.0.1:9", 100));
+    cluster.loop.run_for(50ms);
+    EXPECT_EQ(cluster.edge.peer_datagrams.size(), is_transit ? 1U : 0U);
+  }
+
+  EXPECT_THAT(cluster.edge.vtep_datagrams, IsEmpty());
+  EXPECT_EQ(cluster.edge.transit_datagrams.size(), 1U);
+}
+
 }  // namespace
 }  // namespace ipsecgw

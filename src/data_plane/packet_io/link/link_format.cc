@@ -15,6 +15,7 @@ constexpr unsigned ecn_shift = 2;
 constexpr std::uint8_t from_aggregate_flag = 0x10;
 constexpr std::uint8_t ike_port_flag = from_aggregate_flag;  // Its meaning in a peer_datagram.
 constexpr std::uint8_t has_dscp_flag = 0x20;
+constexpr std::uint8_t transit_flag = 0x40;
 constexpr std::uint8_t allows_fragmentation_flag = 0x80;
 
 enum class FieldLayout {
@@ -103,11 +104,11 @@ std::size_t get_record_header_size(const LinkRecord& record) {
 void write_record_header(MutableByteSpan output, const LinkRecord& record) {
   write_big_endian(&output[0], static_cast<std::uint16_t>(output.size()));
   output[2] = static_cast<std::uint8_t>(record.type);
-  output[3] =
-      static_cast<std::uint8_t>((record.allows_fragmentation ? allows_fragmentation_flag : 0) |
-                                (record.is_forwarded ? forwarded_flag : 0) |
-                                (record.is_from_aggregate ? from_aggregate_flag : 0) |
-                                ((record.ds_field & ecn_mask) << ecn_shift));
+  output[3] = static_cast<std::uint8_t>(
+      (record.allows_fragmentation ? allows_fragmentation_flag : 0) |
+      (record.is_forwarded ? forwarded_flag : 0) | (record.is_transit ? transit_flag : 0) |
+      (record.is_from_aggregate ? from_aggregate_flag : 0) |
+      ((record.ds_field & ecn_mask) << ecn_shift));
   if (has_dscp(record.ds_field)) [[unlikely]] {
     output[3] |= has_dscp_flag;
     output[get_record_header_size(record) - 1] = record.ds_field;
@@ -152,6 +153,7 @@ bool parse_record(MutableByteSpan input, ReceivedRecord& record) {
   record.uses_ike_port =
       record.type == LinkRecordType::peer_datagram && (input[3] & ike_port_flag) != 0;
   record.is_from_aggregate = !record.uses_ike_port && (input[3] & from_aggregate_flag) != 0;
+  record.is_transit = (input[3] & transit_flag) != 0;
   record.allows_fragmentation = (input[3] & allows_fragmentation_flag) != 0;
   const bool has_ds_field = (input[3] & has_dscp_flag) != 0;
   const FieldLayout layout = get_field_layout(record.type);

@@ -3,7 +3,7 @@
 //   segment: version (2) | continuation_size (2) | link_id (8) | counter (6) | part of the stream
 //   stream:  record | record | ...
 //   record:  size (2) | type (1) | flags (1) | the fields of its type | payload
-//   flags:   no DF | 1 | has DSCP | from aggregate | ECN (2 bits) | IPv6 | forwarded
+//   flags:   no DF | transit | has DSCP | from aggregate | ECN (2 bits) | IPv6 | forwarded
 //
 // With "has DSCP", the last field is one byte with the DS field. A reader ignores unknown flags.
 //

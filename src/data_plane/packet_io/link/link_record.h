@@ -65,6 +65,7 @@ struct LinkRecord {
   std::uint8_t ds_field = 0;
   // The front end cut this tenant_packet from a TCP aggregate, so its size is not its sender's.
   bool is_from_aggregate = false;
+  bool is_transit = false;  // This tenant_packet came from another tunnel.
   // The outer IPv4 header of this peer_datagram or vtep_datagram has no DF.
   bool allows_fragmentation = false;
   bool uses_ike_port = false;  // This peer_datagram leaves by the IKE socket.
