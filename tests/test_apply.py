@@ -8,9 +8,9 @@ import yaml
 
 from bench.api_calls import ENDPOINT, USER
 from bench.api_latency import write_resource_file
-from harness.cluster import Cluster, Resource, make_network_options, make_tunnel_options
+from harness.cluster import IPSECGW, Cluster, Resource, make_network_options, make_tunnel_options
 from harness.pki import issue_credential
-from harness.process import REPOSITORY_DIRECTORY, wait_until
+from harness.process import REPOSITORY_DIRECTORY, run_command, wait_until
 
 EXAMPLE = (REPOSITORY_DIRECTORY / "docs/acme.yaml").read_text()
 
@@ -91,7 +91,12 @@ def test_prune_deletes_only_listed_kinds_of_mentioned_tenants(cluster: Cluster,
     assert cluster.run_json("tunnel show pruned/shop")["description"] == "The shop at the station"
     assert len(cluster.run_json("user list pruned")["users"]) == 1
     path.write_text("tenants: [{name: pruned}]\nnetworks: []\ntunnels: []\n")
-    assert "still has user 'alice'" in cluster.run_expecting_error(f"apply -f {path} --prune")
+    for option in ("--dry-run", ""):
+        error = cluster.run_expecting_error(f"apply -f {path} --prune {option}")
+        assert "nothing was changed" in error and "still has user 'alice'" in error
+        assert list_tunnels() == ["bystander/office", "pruned/shop"]
+    path.write_text("tenants: [{name: pruned}]\ntunnels: []\n")
+    cluster.run_json(f"apply -f {path} --prune")
     assert list_tunnels() == ["bystander/office"]
 
     lines = cluster.run_text("tunnel create pruned/new", **make_tunnel_options()).splitlines()
@@ -145,6 +150,43 @@ def test_prune_restores_a_tunnel_whose_successor_lacks_capacity(cluster: Cluster
 
     assert "tunnel grown/office was restored" in error
     assert cluster.run_json("export grown --secrets") == expected_export
+
+
+@pytest.mark.parametrize("option", ["", "--dry-run"])
+def test_prune_deletes_nothing_if_a_deletion_is_denied(cluster: Cluster, tmp_path: Path,
+                                                       option: str) -> None:
+    tenant = "denied-dry-run" if option else "denied"
+    path, token_path = write_example(tmp_path, tenant, 9131 if option else 9132), tmp_path / "token"
+    apply_file(cluster, path)
+    cluster.run_json(f"tunnel create {tenant}/locked", **make_tunnel_options(
+        peer_id=f"locked.{tenant}.example", remote_prefix="10.77.0.0/24", committed_rate="1mbit",
+        peak_rate="2mbit"))
+    token_path.write_text(cluster.run_json(f"token create {tenant}/admin")["token"])
+    path.write_text(f"networks: [{{tenant: {tenant}, name: prod}}]\ntunnels: []\n")
+
+    error = cluster.run_expecting_error(f"apply -f {path} --prune {option}", token_file=token_path)
+
+    assert "nothing was changed" in error and f"delete tunnel {tenant}/locked" in error
+    assert len(cluster.run_json(f"tunnel list {tenant}")["tunnels"]) == 2
+
+
+def test_export_without_secrets_creates_an_endpoint_without_radius(cluster: Cluster,
+                                                                   tmp_path: Path) -> None:
+    path = write_example(tmp_path, "radius", 9133)
+    path.write_text(path.read_text() + (
+        "endpoints:\n  - {tenant: radius, name: prod, address_pools: [10.88.0.0/24], "
+        "committed_rate: 1M, radius_servers: [10.2.0.9], radius_secret: a RADIUS secret}\n"))
+    apply_file(cluster, path)
+    export = run_command([IPSECGW, "export", "radius", "--state-dir", cluster.state_directory])
+    assert "omits the radius_servers of endpoint radius/prod" in export.stderr
+    path.write_text(export.stdout)
+    assert cluster.run_json(f"apply -f {path}")["changes"] == []
+    assert "10.2.0.9" in cluster.run_text("export radius --secrets")
+    cluster.run_json("endpoint delete radius/prod")
+
+    cluster.run_json(f"apply -f {path}")
+
+    assert cluster.run_json("endpoint show radius/prod")["radius_servers"] == []
 
 
 def test_prune_renames_a_network_that_keeps_its_vni(cluster: Cluster, tmp_path: Path) -> None:

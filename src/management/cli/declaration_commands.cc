@@ -339,13 +339,18 @@ Expected<VtepChanges> find_vtep_changes(ApiClient& client, Resources resources,
 }
 
 // Checks resources without each peer_address that is in removed_vteps, and reports that field as
-// changed.
+// changed. It continues the dry run of dry_run_token, and updates that.
 Expected<std::vector<Json>> check_resources(std::span<const std::unique_ptr<ApiClient>> clients,
                                             Resources resources, ApplyMode mode,
                                             const std::set<IpAddress>& removed_vteps,
-                                            const std::string& dry_run_token = "") {
-  if (removed_vteps.empty())
-    return BatchSender(clients, resources, mode, dry_run_token).send_resources();
+                                            std::string* dry_run_token = nullptr) {
+  const auto send_resources = [&](Resources checked_resources) {
+    BatchSender sender(clients, checked_resources, mode, dry_run_token ? *dry_run_token : "");
+    Expected<std::vector<Json>> results = sender.send_resources();
+    if (dry_run_token != nullptr) *dry_run_token = sender.get_dry_run_token();
+    return results;
+  };
+  if (removed_vteps.empty()) return send_resources(resources);
   std::vector<DeclaredResource> copies(resources.begin(), resources.end());
   std::vector<std::size_t> deferred_indexes;
   for (std::size_t index = 0; index < copies.size(); ++index) {
@@ -354,8 +359,7 @@ Expected<std::vector<Json>> check_resources(std::span<const std::unique_ptr<ApiC
     copies[index].body.erase("peer_address");
     deferred_indexes.push_back(index);
   }
-  ASSIGN_OR_RETURN(auto results,
-                   BatchSender(clients, copies, mode, dry_run_token).send_resources());
+  ASSIGN_OR_RETURN(auto results, send_resources(copies));
   for (const std::size_t index : deferred_indexes) {
     Json& result = results[index];
     if (result.at("action") == "none") result["action"] = "update";
@@ -453,20 +457,56 @@ void merge_deferred_results(const std::vector<std::size_t>& indexes,
   results.resize(plan.size());
 }
 
-// Starts a dry run with deletions, and returns its token. Sets is_deleted_last of each network that
-// is still in use.
-Expected<std::string> check_deletions(std::span<const std::unique_ptr<ApiClient>> clients,
-                                      std::vector<UndeclaredResource>& deletions) {
+// Continues the dry run of dry_run_token with the deletions that have that is_deleted_last, and
+// returns a line for each failure. In the first pass, a network that fails gets is_deleted_last.
+Expected<std::vector<std::string>> check_deletions(
+    std::span<const std::unique_ptr<ApiClient>> clients, std::vector<UndeclaredResource>& deletions,
+    bool is_deleted_last, std::string& dry_run_token) {
+  std::vector<UndeclaredResource*> selected;
   std::vector<DeclaredResource> resources;
-  resources.reserve(deletions.size());
-  for (const UndeclaredResource& deletion : deletions) resources.push_back(deletion.resource);
-  BatchSender sender(clients, resources, ApplyMode::deletion_dry_run);
-  ASSIGN_OR_RETURN(const auto results, sender.send_resources());
-  for (std::size_t index = 0; index < deletions.size(); ++index) {
-    deletions[index].is_deleted_last =
-        resources[index].type->noun == "network" && results[index].contains("error");
+  for (UndeclaredResource& deletion : deletions) {
+    if (deletion.is_deleted_last != is_deleted_last) continue;
+    selected.push_back(&deletion);
+    resources.push_back(deletion.resource);
   }
-  return sender.get_dry_run_token();
+  BatchSender sender(clients, resources, ApplyMode::deletion_dry_run, dry_run_token);
+  ASSIGN_OR_RETURN(const auto results, sender.send_resources());
+  dry_run_token = sender.get_dry_run_token();
+  std::vector<std::string> failures;
+  for (std::size_t index = 0; index < selected.size(); ++index) {
+    constexpr int not_found_status = 404;
+    const auto error = results[index].find("error");
+    if (error == results[index].end() || error->value("status", 0) == not_found_status) continue;
+    if (!is_deleted_last && resources[index].type->noun == "network") {
+      selected[index]->is_deleted_last = true;
+    } else {
+      const Error cause{.field = error->value("field", ""), .message = error->at("detail")};
+      failures.push_back(fmt::format("  delete {}: {}", resources[index].label, cause.to_string()));
+    }
+  }
+  return failures;
+}
+
+// Checks deletions and resources in one dry run, in the order of the real run. Returns the results
+// of resources, and fails if a deletion does.
+Expected<std::vector<Json>> check_all_changes(std::span<const std::unique_ptr<ApiClient>> clients,
+                                              Resources resources,
+                                              std::vector<UndeclaredResource>& deletions,
+                                              const std::set<IpAddress>& removed_vteps) {
+  std::string token;
+  ASSIGN_OR_RETURN(auto failures,
+                   check_deletions(clients, deletions, /*is_deleted_last=*/false, token));
+  ASSIGN_OR_RETURN(auto results,
+                   check_resources(clients, resources, ApplyMode::dry_run, removed_vteps, &token));
+  ASSIGN_OR_RETURN(const auto last_failures,
+                   check_deletions(clients, deletions, /*is_deleted_last=*/true, token));
+  failures.insert(failures.end(), last_failures.begin(), last_failures.end());
+  if (failures.empty()) return results;
+  std::ranges::move(list_failures(resources, results), std::back_inserter(failures));
+  return make_error(ErrorCode::failed_precondition,
+                    "nothing was changed, because {} of {} changes would fail:\n  {}",
+                    failures.size(), resources.size() + deletions.size(),
+                    trim_whitespace(join_first_lines(failures)));
 }
 
 // Returns the tenants of the tunnels that plan creates, and that have an error in results if given.
@@ -557,9 +597,8 @@ Expected<Output> apply_file(FieldReader& arguments) {
                    defer_lower_peak_limits(*clients.front(), changed_resources, planned_results));
   std::vector<Json> results;
   if (is_dry_run || !deletions.empty()) {
-    ASSIGN_OR_RETURN(const std::string token, check_deletions(clients, deletions));
-    ASSIGN_OR_RETURN(results, check_resources(clients, changed_resources, ApplyMode::dry_run,
-                                              vteps.removed_addresses, token));
+    ASSIGN_OR_RETURN(
+        results, check_all_changes(clients, changed_resources, deletions, vteps.removed_addresses));
   }
   std::vector<DeclaredResource> deleted_tunnels;
   std::vector<std::string> failures;
@@ -615,6 +654,22 @@ void omit_certificates_without_keys(Json& tenants) {
   fmt::print(stderr, "{}", join_first_lines(lines));
 }
 
+// apply refuses radius_servers whose secret is neither in the file nor in the cluster.
+void omit_radius_servers_without_secrets(Json& endpoints) {
+  std::vector<std::string> lines;
+  for (Json& endpoint : endpoints) {
+    if (endpoint.contains("radius_secret") || endpoint.value("radius_servers", Json()).empty()) {
+      continue;
+    }
+    endpoint.erase("radius_servers");
+    lines.push_back(fmt::format(
+        "warning: the export omits the radius_servers of endpoint {}/{}; `--secrets` includes them "
+        "with their radius_secret",
+        endpoint.at("tenant").get<std::string>(), endpoint.at("name").get<std::string>()));
+  }
+  fmt::print(stderr, "{}", join_first_lines(lines));
+}
+
 void print_omitted_ppks(const Json& tunnels) {
   std::vector<std::string> lines;
   for (const Json& tunnel : tunnels) {
@@ -640,6 +695,7 @@ Expected<Output> export_configuration(FieldReader& arguments) {
                      client->list_resources(fmt::format("/v1/export/{}{}", name, query)));
   }
   omit_certificates_without_keys(output.json["tenants"]);
+  omit_radius_servers_without_secrets(output.json["endpoints"]);
   if (!includes_secrets) {
     ASSIGN_OR_RETURN(const Json tunnels,
                      client->list_resources(
