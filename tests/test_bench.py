@@ -58,8 +58,8 @@ def test_falsified_output_fails_a_run_on_memif() -> None:
     assert result.returncode == 1
     match = re.search(r"'sequence_reuse_count': 1, 'duplicate_delivery_count': 2, "
                       r"'misdelivery_count': 2}, with a loss of ([\d.]+)%", result.stderr)
-    # The falsification drops 0.1%. The test above judges the gateway's own loss, which adds to it.
-    assert match and float(match[1]) >= 0.1, result.stderr
+    # The falsification drops 0.1%. The gateway's own loss must be under 0.1%, as in the test above.
+    assert match and 0.1 <= float(match[1]) < 0.2, result.stderr
 
 
 def make_trial(cpu_seconds: list[float], **fields: object) -> Trial:

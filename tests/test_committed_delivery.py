@@ -1,4 +1,4 @@
-"""Scenarios that pass in most runs, but have violated P5 in some."""
+"""Scenarios that violate P5, in some runs or in all."""
 
 import json
 from pathlib import Path
@@ -22,6 +22,13 @@ def run_scenario(name: str, data_path: str, directory: Path) -> dict[str, float]
 @pytest.mark.xfail(reason="one of seven runs delivered 98.8%", raises=AssertionError, strict=False)
 def test_flood_on_the_direct_path_takes_no_committed_packets(tmp_path: Path) -> None:
     report = run_scenario("noisy_neighbor", "direct", tmp_path)
+    assert report["min_committed_delivery_ratio"] >= 0.999
+
+
+@pytest.mark.xfail(reason="the relay must read a flood to drop it", raises=AssertionError,
+                   strict=True)
+def test_flood_on_the_relay_takes_no_committed_packets(tmp_path: Path) -> None:
+    report = run_scenario("noisy_neighbor", "relay", tmp_path)
     assert report["min_committed_delivery_ratio"] >= 0.999
 
 

@@ -1,5 +1,6 @@
 // Tenants' shared commitments in a whole scheduler. Nodes have 1 Gbit/s.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "control_plane/scheduler/testing/share_harness.h"
 #include "shared/common/log.h"
@@ -157,7 +158,7 @@ TEST_F(ShareFailoverTest, FailoverKeepsTheShareOfATunnelOnTheFirstFallback) {
 }
 
 // Only a move makes room for t0.
-TEST_F(ShareFailoverTest, FailoverIsAShiftOfDemandIfNoWorkerHasRoom) {
+TEST_F(ShareFailoverTest, KnownIssueFailoverCutsSharesIfNoWorkerHasRoom) {
   ASSERT_TRUE(run_request(make_share_commitment(2 * gbit)));
   for (int number = 0; number < 4; ++number) {
     ASSERT_TRUE(run_request(
@@ -165,7 +166,9 @@ TEST_F(ShareFailoverTest, FailoverIsAShiftOfDemandIfNoWorkerHasRoom) {
     demands[get_index(number)] = number == 0 ? 700 * mbit : 400 * mbit;
   }
 
-  EXPECT_LE(measure_failover(), 1s);
+  const Duration duration = measure_failover();
+  EXPECT_LE(duration, 1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(duration, 0s), "duration");
 }
 
 TEST_F(SharedCommitmentTest, TunnelsThatNoReportListsKeepTheirSharesThroughAFailover) {
@@ -219,6 +222,35 @@ TEST_F(SharedCommitmentTest, PeakRateLimitsTheTotalWhereverTheDemandIs) {
   }
   ASSERT_TRUE(run_request(make_share_commitment(0)));
   EXPECT_LE(run_demand(2s), 1s);
+}
+
+TEST_F(SharedCommitmentTest, KnownIssueTenantExceedsItsPeakRateWithoutAScheduler) {
+  add_nodes(4);
+  is_flooded = false;
+  ASSERT_EQ(create_tunnels(8), 8);
+  ASSERT_TRUE(run_request(make_share_commitment(0, /*peak_bits_per_second=*/100 * mbit)));
+  demands[get_index(0)] = 800 * mbit;
+  ASSERT_LE(measure_mean_rate(60s), 110 * mbit);
+
+  control_plane.get_controller(0).service.reset();
+  shuffle_demand(800 * mbit, /*exponent=*/0);
+
+  const double mean_rate = measure_mean_rate(60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(mean_rate, 110 * mbit), "mean_rate");
+}
+
+TEST_F(SharedCommitmentTest, KnownIssueSurgeOfManyIdleTunnelsExceedsThePeakRate) {
+  add_nodes(4);
+  is_flooded = false;
+  ASSERT_EQ(create_tunnels(100), 100);
+  ASSERT_TRUE(run_request(make_share_commitment(0, /*peak_bits_per_second=*/10 * mbit)));
+  run_demand(3s);
+
+  shuffle_demand(2 * gbit, /*exponent=*/0);
+
+  const double mean_rate = measure_mean_rate(60s);
+  EXPECT_LE(forwarded_rate, 10 * mbit);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(mean_rate, 11 * mbit), "mean_rate");
 }
 
 TEST_F(SharedCommitmentTest, TrafficThatHasLeftAWorkerDoesNotCountWhenATunnelMovesThere) {

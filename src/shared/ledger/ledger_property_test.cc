@@ -33,19 +33,24 @@ class RandomRun : public LedgerPool {
     }
   }
 
-  // Returns the number of counters that it checked.
-  std::size_t seal_and_check_recovery() {
+  // Returns the number of counters that it checked. Only rivals can split the witnesses' votes.
+  std::size_t seal_and_check_recovery(bool has_rivals) {
     is_failed_ = true;
     std::vector<SealedTenure> results;
     for (TenureId claimant = 2; claimant < 8; ++claimant) {
       const Indices indices =
           draw_indices(claimant == 7 ? witness_count : 2 + draw_below(witness_count - 1));
-      if (auto result = claim_tenure(indices, claimant)) results.push_back(std::move(*result));
+      if (auto result = claim_tenure(indices, has_rivals ? claimant : 2)) {
+        results.push_back(std::move(*result));
+      }
       run_steps(draw_below(5));
     }
     run_steps(30);
     for (const auto& witness : witnesses) witness->set_paused(false);
     if (auto result = search_and_claim_tenure(sets.front())) results.push_back(std::move(*result));
+    if (!has_rivals && !committed_values_.empty()) {
+      EXPECT_TRUE(claim_tenure(draw_indices(witness_count)).has_value());
+    }
     for (SealedTenure& result : results) {
       EXPECT_EQ(result.successor, results.front().successor);
       for (const auto& [sa_id, entry] : result.entries) {
@@ -161,9 +166,18 @@ TEST(LedgerPropertyTest, SealedLedgerCoversEveryCommittedValue) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     RandomRun run(seed);
     run.run_steps(run.draw_below(seed % 4 == 0 ? 800 : 200));
-    checked_count += run.seal_and_check_recovery();
+    checked_count += run.seal_and_check_recovery(/*has_rivals=*/true);
   }
   EXPECT_GT(checked_count, 50 * seed_count);
+}
+
+TEST(LedgerPropertyTest, SoleClaimantRecoversEveryLedger) {
+  for (std::uint64_t seed = 1; seed <= 100 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    RandomRun run(seed);
+    run.run_steps(run.draw_below(seed % 4 == 0 ? 800 : 200));
+    run.seal_and_check_recovery(/*has_rivals=*/false);
+  }
 }
 
 TEST(LedgerPropertyTest, ConvergesWithoutLeakedEntriesOnceFaultsStop) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "shared/ledger/quorum.h"
 #include "shared/ledger/testing/ledger_pool.h"
@@ -321,6 +322,21 @@ TEST_F(LedgerReplicatorTest, ClaimDuringTheCopyNeedsBothSets) {
   EXPECT_FALSE(claim_tenure({3, 4, 5}).has_value());
   EXPECT_FALSE(claim_tenure({0, 1, 2}).has_value());
   EXPECT_EQ(seal_witnesses({0, 1, 3, 4}).size(), 10'000);
+}
+
+TEST_F(LedgerReplicatorTest, KnownIssueTwoClaimantsDuringTheCopyGetNoCounters) {
+  set_witnesses(make_set(1, {0, 1, 2}));
+  raise_marks(1, 10'000);
+  ASSERT_TRUE(wait_for_commit(20ms));
+  set_witnesses(make_set(2, {3, 4, 5}));
+  ASSERT_TRUE(
+      loop.run_until([&] { return witnesses[5]->get_witness().get_entry_count() > 0; }, 1s));
+  ASSERT_FALSE(claim_tenure({0, 1, 2}, /*claimant=*/10).has_value());
+
+  const bool has_result = claim_tenure({0, 1, 2, 3, 4, 5}, /*claimant=*/11).has_value() ||
+                          claim_tenure({0, 1, 2, 3, 4, 5}, /*claimant=*/10).has_value();
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_result), "has_result");
 }
 
 TEST_F(LedgerReplicatorTest, GivesUpItsCountersOnceASetThatItCannotRetireIsEvicted) {
