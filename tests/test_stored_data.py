@@ -138,7 +138,7 @@ def check_new_handshake(snapshot: Resource) -> None:
 
 @pytest.mark.parametrize("version", VERSIONS)
 def test_store_of_release_opens_whole(empty_cluster: Cluster, snapshot: Resource,
-                                      tmp_path: Path) -> None:
+                                      tmp_path: Path, version: str) -> None:
     cluster = empty_cluster
     put_records(cluster, snapshot["records"])
     assert "start a controller" in cluster.run_expecting_error(f"store backup {tmp_path}/backup")
@@ -154,7 +154,8 @@ def test_store_of_release_opens_whole(empty_cluster: Cluster, snapshot: Resource
         check_new_handshake(snapshot)
     logs = "".join(read_log(cluster, f"controller-{number}") for number in (1, 2, 3))
     assert "damaged" not in logs
-    assert " to store format 4\n" in logs
+    migrated_records = "the cluster record" if version == "0.5.0" else "records"
+    assert f"{migrated_records} to store format 4\n" in logs
 
 
 @pytest.mark.parametrize("version", VERSIONS)
