@@ -77,9 +77,11 @@ class LiveRestore {
     }
     const Expected<void> status = run_plans(std::move(requests));
     if (status) return change_count_;
-    return make_error(status.error().code,
-                      "the restore has stopped after {} changes, so run it again: {}",
-                      change_count_, status.error().to_string());
+    // The caller repeats an aborted restore, which would forget these changes.
+    return make_error(
+        status.error().code == ErrorCode::aborted ? ErrorCode::unavailable : status.error().code,
+        "the restore has stopped after {} changes, so run it again: {}", change_count_,
+        status.error().to_string());
   }
 
  private:
@@ -189,8 +191,10 @@ class LiveRestore {
   }
 
   // Returns false if the rest must be planned again. The scheduler may reorder a batch, so each has
-  // only one kind of change.
+  // only one kind of change. A refusal does not hold up other tenants.
   Expected<bool> run_plan(const Requests& requests) {
+    blocked_tenants_.clear();
+    bool has_written_tenant = false;
     for (auto request = requests.begin(); request != requests.end();) {
       const proto::AdminRequest& first = *request;
       const auto is_same_kind = [&] {
@@ -200,16 +204,18 @@ class LiveRestore {
       proto::RequestBatchRecord batch;
       for (std::size_t byte_count = 0;
            is_same_kind() && batch.requests_size() < max_batch_request_count; ++request) {
+        if (blocked_tenants_.contains(request->audit_entry().tenant())) continue;
         byte_count += request->ByteSizeLong();
         if (byte_count > max_batch_byte_count && !batch.requests().empty()) break;
         *batch.add_requests() = *request;
       }
-      RETURN_IF_ERROR(run_batch(std::move(batch)));
-      if (refusal_ || (is_tenant_write(first) && request != requests.end() && !is_same_kind())) {
-        return false;
-      }
+      const std::size_t previous_change_count = change_count_;
+      if (!batch.requests().empty()) RETURN_IF_ERROR(run_batch(std::move(batch)));
+      has_written_tenant |= is_tenant_write(first) && change_count_ > previous_change_count;
+      // The conditions of later requests name the revisions of tenants.
+      if (has_written_tenant && request != requests.end() && !is_same_kind()) return false;
     }
-    return true;
+    return !refusal_;
   }
 
   Expected<void> run_batch(proto::RequestBatchRecord batch) {
@@ -223,11 +229,16 @@ class LiveRestore {
     }
     ASSIGN_OR_RETURN(const auto result, exchange_batch(batch));
     for (const proto::AdminResponse& response : result.responses()) {
-      if (const Expected<void> outcome = to_outcome(response)) {
+      const Expected<void> outcome = to_outcome(response);
+      if (outcome) {
         ++change_count_;
-      } else if (!refusal_) {
-        refusal_ =
-            describe_refusal(*requests.at(to_request_id(response.request_id())), outcome.error());
+        continue;
+      }
+      const proto::AdminRequest& request = *requests.at(to_request_id(response.request_id()));
+      if (!refusal_) refusal_ = describe_refusal(request, outcome.error());
+      // Later requests could name a resource that was not deleted or created.
+      if (!request.audit_entry().operation().starts_with("update_")) {
+        blocked_tenants_.insert(request.audit_entry().tenant());
       }
     }
     return {};
@@ -241,7 +252,8 @@ class LiveRestore {
   std::set<IncarnationId> withdrawn_frontends_;
   std::optional<Shortage> shortage_;  // What could lift the refusal of the latest dry run.
   std::size_t change_count_ = 0;
-  std::optional<Error> refusal_;  // The first of the current plan.
+  std::set<std::string> blocked_tenants_;  // The current plan omits their further requests.
+  std::optional<Error> refusal_;           // The first of the current plan.
 };
 
 }  // namespace

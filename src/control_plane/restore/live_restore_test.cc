@@ -658,6 +658,64 @@ TEST_F(LiveRestoreTest, ConcurrentDeletionIsNotUndone) {
   EXPECT_EQ(to_ip_prefix(get_tunnel(0).remote_prefixes(0)).to_string(), "10.0.3.0/24");
 }
 
+TEST_F(LiveRestoreTest, TenantThatKeepsChangingHoldsUpOnlyItsContestedResource) {
+  create_tenant("shop", 1, 10);
+  create_tunnel({.number = 1, .network = {"shop", "prod"}}, "key 1");
+  create_tunnel({0}, "key 0");
+  take_backup();
+  apply_request(make_delete_tunnel({"shop", "t1"}));
+  int change_count = 0;
+  const auto change_tunnel = [&] { set_prefix(0, fmt::format("10.0.{}.0/24", ++change_count)); };
+  change_tunnel();
+  before_batch_ = [&](const proto::RequestBatchRecord& /*batch*/) {
+    change_tunnel();
+    return Expected<void>();
+  };
+
+  EXPECT_THAT(restore(tunnels), HasSubstr("after 1 changes, so run it again: update_tunnel"));
+
+  EXPECT_TRUE(state.get_tunnels_by_name().contains({"shop", "t1"}));
+}
+
+TEST_F(LiveRestoreTest, RestoresANetworkWhoseRoutesKeepChanging) {
+  take_backup();
+  int change_count = 0;
+  const auto change_route = [&] {
+    proto::AdminRequest request;
+    proto::NetworkRecord& network = *request.mutable_update_network()->mutable_network() =
+        *state.networks.find_record(1);
+    *network.mutable_routes(0)->mutable_prefix() =
+        to_proto(IpPrefix::parse(fmt::format("192.168.{}.0/24", ++change_count)).value());
+    request.mutable_update_network()->add_paths("routes");
+    apply_request(request);
+  };
+  change_route();
+  before_batch_ = [&](const proto::RequestBatchRecord& /*batch*/) {
+    change_route();
+    return Expected<void>();
+  };
+
+  EXPECT_EQ(restore(), "1");
+}
+
+TEST_F(LiveRestoreTest, DamagedTenantGetsItsUidBack) {
+  create_tenant("shop", 0x1234'5678'9abc'def0, 10);
+  create_tunnel({.number = 1, .network = {"shop", "prod"}}, "key 1");
+  take_backup();
+  StoreUpdate snapshot = control_plane.get_snapshot();
+  std::ranges::find(snapshot.events, state.tenants.get_condition("shop").key, &StoreEvent::key)
+      ->value = "damaged";
+  ClusterState damaged_state;
+  ASSERT_TRUE(damaged_state.apply_update(snapshot));
+
+  const auto requests = plan_restore_requests(open_saved_backup(), damaged_state, all).value();
+
+  ASSERT_EQ(requests.size(), 1);
+  const proto::UpdateTenantRequest& update = requests[0].conditional().request().update_tenant();
+  EXPECT_THAT(update.paths(), testing::Contains("uid"));
+  EXPECT_EQ(update.tenant().uid(), 0x1234'5678'9abc'def0);
+}
+
 TEST_F(LiveRestoreTest, RepeatFinishesARestoreThatWasInterruptedAfterEachBatch) {
   create_tenant("shop", 1, 10);
   create_tunnel({.number = 5, .network = {"shop", "prod"}}, "key 5");

@@ -206,7 +206,10 @@ class RequestPlanner {
                                      : pairs.emplace_back();
       pair.stored = &get_current_entry(stored_, entry).record;
       if constexpr (std::is_same_v<Record, proto::NetworkRecord>) {
-        pair.condition = stored_.get_edited_network_condition(key);
+        // A network has no credential that a concurrent change could revoke, and a tenant may
+        // change its routes more often than a plan can be made.
+        pair.condition = pair.saved != nullptr ? stored_.tenants.get_condition(name.tenant)
+                                               : stored_.get_edited_network_condition(key);
       } else {
         pair.condition = (stored_.*table).get_condition(key);
       }
@@ -323,7 +326,11 @@ class RequestPlanner {
 
   template <typename Record>
   void add_update(const Record& record, const RecordPair<Record>& pair, std::string_view noun) {
-    const RecordPaths paths = list_changed_fields(record, *pair.stored);
+    RecordPaths paths = list_changed_fields(record, *pair.stored);
+    if constexpr (std::is_same_v<Record, proto::TenantRecord>) {
+      // The substitute of a damaged record has another uid than the tenant's logs and usage.
+      if (stored_.tenants.get_damaged_keys().contains(record.name())) *paths.Add() = "uid";
+    }
     if (paths.empty()) return;
     const QualifiedName name = get_name(record);
     Record values;
