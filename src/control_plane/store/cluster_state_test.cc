@@ -73,7 +73,7 @@ TEST(ClusterStateTest, IgnoresUnknownTableButRefusesUnknownFormat) {
       state.apply_update({3, {{key, encode_serialized_record(key, "", store_format + 1)}}});
 
   ASSERT_FALSE(result);
-  EXPECT_THAT(result.error().message, testing::HasSubstr("has a store format after 3"));
+  EXPECT_THAT(result.error().message, testing::HasSubstr("has a store format after 4"));
 }
 
 }  // namespace
