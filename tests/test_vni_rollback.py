@@ -219,6 +219,36 @@ def test_revived_network_is_suspended_if_its_vni_has_passed_to_another_tenant(
     assert "network is suspended" in cluster.run_text("tunnel diagnose acme/office")
 
 
+@pytest.mark.parametrize("restarted_names", [(), ("controller-1", "node-1", "frontend-1")],
+                         ids=["none", "all"])
+def test_revived_network_is_suspended_if_its_vni_has_passed_to_a_tenant_of_the_same_name(
+        new_cluster: Cluster, tmp_path: Path, restarted_names: tuple[str, ...]) -> None:
+    def create_network() -> None:
+        uid = int(cluster.run_json("tenant create acme")["uid"], 16).to_bytes(8, "little")
+        wait_until(lambda: cluster.try_command("network create acme/prod",
+                                               **make_network_options()), "the VNI is free")
+        path = cluster.state_directory / "frontend-state" / "frontend-1.vnis"
+        wait_until(lambda: path.exists() and uid in path.read_bytes(), "the disk has the tenant")
+
+    def is_suspended() -> bool:
+        return cluster.try_command("network show acme/prod") and bool(
+            cluster.run_json("network show acme/prod")["is_suspended"])
+
+    cluster = new_cluster
+    cluster.run_json("cluster up", nodes=1, controllers=1, frontends=1)
+    create_network()
+    copy_store_disks(cluster, tmp_path)
+    cluster.run_json("network delete acme/prod")
+    cluster.run_json("tenant delete acme")
+    create_network()
+
+    kill_processes(cluster, *STORE_MEMBERS, *restarted_names)
+    put_back_store_disks(cluster, tmp_path)
+    cluster.run_json("cluster up")
+
+    wait_until(is_suspended, "the network is suspended")
+
+
 def test_live_restore_suspends_a_network_with_the_vni_of_a_lost_one(
         new_cluster: Cluster, tmp_path: Path, resources: contextlib.ExitStack) -> None:
     def connect_peer(tenant: str, tunnel: Resource) -> ScapyPeer:

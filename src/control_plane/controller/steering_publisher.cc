@@ -5,6 +5,7 @@
 #include "control_plane/placement/shared_commitment.h"
 #include "control_plane/store/learned_routes.h"
 #include "control_plane/store/tunnel_liveness.h"
+#include "control_plane/store/unknown_vnis.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -42,14 +43,19 @@ void append_node(const ClusterState& state, const OwnerId& owner, proto::Steerin
 // Returns the number of prefixes that it adds.
 int append_network(const ClusterState& state, const std::string& group, Vni vni,
                    proto::SteeringUpdate& update) {
-  const proto::NetworkRecord* network = state.networks.find_record(vni);
-  if (network == nullptr || network->frontend_group() != group) {
-    update.add_removed_vnis(vni);
-    if (network != nullptr) (*update.add_other_group_networks() = *network).clear_routes();
-    return 0;
-  }
-  *update.add_networks() = *network;
-  return network->routes_size();
+  const Stored<proto::NetworkRecord>* stored = state.networks.find_entry(vni);
+  const bool is_in_group = stored != nullptr && stored->record.frontend_group() == group;
+  if (!is_in_group) update.add_removed_vnis(vni);
+  if (stored == nullptr) return 0;
+  proto::NetworkRecord& network =
+      is_in_group ? *update.add_networks() : *update.add_other_group_networks();
+  network = stored->record;
+  if (!is_in_group) network.clear_routes();
+  const proto::TenantRecord* tenant = state.tenants.find_record(network.tenant());
+  proto::NetworkOrigin& origin = (*update.mutable_network_origins())[vni];
+  origin.set_tenant_uid(tenant == nullptr ? 0 : tenant->uid());
+  origin.set_create_revision(stored->create_revision);
+  return network.routes_size();
 }
 
 // Front ends have no clock for an extra rate, so it counts until it ends, as in admission.
@@ -446,6 +452,10 @@ proto::ControlMessage SteeringPublisher::build_update(const IncarnationId& front
   proto::ControlMessage message;
   proto::SteeringUpdate& update = *message.mutable_steering_update();
   set_store_position(context_, update);
+  const proto::ClusterRecord* cluster = state.cluster.find_record("");
+  update.set_cluster_generation(cluster == nullptr ? 0 : cluster->generation());
+  update.set_may_have_lost_writes(state.retired_vnis.get_condition(unknown_vnis_key).mod_revision !=
+                                  0);
   update.set_subscription_id(stream.subscription_id);
   update.set_stream_id(stream.stream_id);
   update.set_is_resumed(stream.is_resumed);
@@ -482,6 +492,7 @@ proto::ControlMessage SteeringPublisher::build_update(const IncarnationId& front
     update.clear_nodes();
     update.clear_networks();
     update.clear_other_group_networks();
+    update.clear_network_origins();
     update.clear_removed_vnis();
     update.clear_removed_tunnel_indexes();
   }

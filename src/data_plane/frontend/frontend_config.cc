@@ -98,6 +98,13 @@ void read_steering_threads(FieldReader& reader, FrontendConfig& config) {
   }
 }
 
+// systemd sets the variable for a unit with StateDirectory=.
+std::filesystem::path read_state_directory(FieldReader& reader) {
+  const char* const unit_directory = secure_getenv("STATE_DIRECTORY");
+  return reader.resolve_path(reader.read_optional("state_directory", parse_string)
+                                 .value_or(unit_directory != nullptr ? unit_directory : "."));
+}
+
 }  // namespace
 
 Expected<FrontendConfig> read_frontend_config(FieldReader& reader) {
@@ -127,6 +134,7 @@ Expected<FrontendConfig> read_frontend_config(FieldReader& reader) {
   read_outside_fields(reader, config);
   config.dpdk = read_dpdk_config(reader, config.data_path);
   read_steering_threads(reader, config);
+  config.state_directory = read_state_directory(reader);
   RETURN_IF_ERROR(reader.get_status());
   return config;
 }

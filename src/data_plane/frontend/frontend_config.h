@@ -1,6 +1,8 @@
 // The configuration file of a front end.
 #pragma once
 
+#include <filesystem>
+
 #include "data_plane/dpdk/dpdk_config.h"
 #include "data_plane/edge_probes/outside_interfaces.h"
 #include "data_plane/edge_probes/responders.h"
@@ -59,7 +61,8 @@ struct FrontendConfig {
   DpdkConfig dpdk;
   // steering_threads: on DPDK, each has a queue of every port. The first is the forwarder's.
   std::uint32_t steering_thread_count = 1;
-  std::vector<int> steering_cores;  // Empty, or the only core of each thread after the first.
+  std::vector<int> steering_cores;        // Empty, or the only core of each thread after the first.
+  std::filesystem::path state_directory;  // Front ends with different names may share it.
 };
 
 // `address`, the three endpoints and the required fields of MemberConfig have no default.

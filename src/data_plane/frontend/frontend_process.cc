@@ -7,6 +7,7 @@
 #include "data_plane/frontend/local_address.h"
 #include "data_plane/frontend/probe_sockets.h"
 #include "data_plane/frontend/sibling_watchdog.h"
+#include "data_plane/frontend/vni_history_file.h"
 #include "data_plane/packet_io/routing/network_interface.h"
 #include "data_plane/rate_control/link_budget.h"
 #include "data_plane/steering/frontend_control.h"
@@ -109,6 +110,7 @@ class FrontendProcess {
                      start_process_monitor(loop_, config_.member.metrics_endpoint, make_probes()));
     loop_.run_until_signal();
     if (edge_result_) hand_over_traffic();
+    vni_history_file_.flush_history(control_->get_vni_history());
     return edge_result_;
   }
 
@@ -156,6 +158,7 @@ class FrontendProcess {
 
   Expected<void> start_control(const IncarnationId& incarnation) {
     ASSIGN_OR_RETURN(const std::string vni_history, take_restart_state());
+    VniHistory stored_history = vni_history_file_.read_history();
     const auto leave_with_history = [this] {
       const Expected<void> status = save_restart_state(control_->get_vni_history().export_state());
       if (!status) log_error("the tenants of VNIs are forgotten: {}", status.error().message);
@@ -191,6 +194,7 @@ class FrontendProcess {
     control_.emplace(loop_, *transport_, record, config_.member.failure_timeout,
                      std::bind_front(&ForwarderThread::post_message, forwarder_.get()),
                      control_drops_);
+    control_->set_vni_history(std::move(stored_history));
     if (!vni_history.empty()) control_->restore_vni_history(vni_history);
     policy_.emplace(record, get_address_location(config_), config_.member.failure_timeout,
                     loop_.get_time());
@@ -201,6 +205,7 @@ class FrontendProcess {
   void handle_message(const Member& sender, const proto::ControlMessage& message) {
     if (message.has_edge_directive()) return policy_->handle_directive(message.edge_directive());
     control_->handle_message(sender, message);
+    vni_history_file_.save_history(control_->get_vni_history());
   }
 
   void handle_events(ForwarderEvents events) {
@@ -267,6 +272,8 @@ class FrontendProcess {
   proto::CostModel cost_model_;
   std::optional<proto::CostModel> transit_cost_model_;
   AsioEventLoop loop_;
+  VniHistoryFile vni_history_file_{loop_,
+                                   config_.state_directory / (config_.member.name + ".vnis")};
   DropCounters control_drops_;
   Expected<void> edge_result_;
   bool has_opened_edge_ = false;

@@ -31,6 +31,8 @@ class FrontendControl final : private SiblingRecovery::Listener {
   void set_ready(bool is_ready);
 
   [[nodiscard]] const VniHistory& get_vni_history() const { return vni_history_; }
+  // Call it before the first message.
+  void set_vni_history(VniHistory history) { vni_history_ = std::move(history); }
   // saved_state is that of an incarnation which has left its generation. A sibling may still be in
   // that generation, so only a controller may send the table.
   void restore_vni_history(const std::string& saved_state);

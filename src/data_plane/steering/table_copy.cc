@@ -1,5 +1,6 @@
 #include "data_plane/steering/table_copy.h"
 
+#include "data_plane/steering/vni_history.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -14,7 +15,8 @@ void TableCopy::apply_update(const proto::SteeringUpdate& update) {
     nodes_[to_owner_id(node.owner())] = {node.SerializeAsString(), stream_number_};
   }
   for (const proto::NetworkRecord& network : update.networks()) {
-    networks_[network.vni()] = {network.SerializeAsString(), stream_number_};
+    networks_[network.vni()] = {network.SerializeAsString(), stream_number_,
+                                get_network_origin(update, network.vni())};
   }
   for (const proto::SteeringTunnel& tunnel : update.tunnels()) {
     if (update.has_old_configuration()) {
@@ -99,6 +101,7 @@ proto::TablePart TableCopy::make_part(const proto::TablePosition& position) cons
   auto network = networks_.lower_bound(next.vni());
   for (; network != networks_.end() && byte_count < max_part_size; ++network) {
     update.add_networks()->ParseFromString(network->second.message);
+    (*update.mutable_network_origins())[network->first] = network->second.origin;
     byte_count += network->second.message.size();
     next.set_vni(network->first + 1);
   }

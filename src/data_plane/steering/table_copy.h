@@ -28,6 +28,12 @@ class TableCopy {
     std::uint64_t stream_number = 0;
   };
 
+  struct NetworkEntry {
+    std::string message;
+    std::uint64_t stream_number = 0;
+    proto::NetworkOrigin origin;
+  };
+
   void update_placement(const proto::SteeringTunnel& update);
   void set_tunnel(proto::SteeringTunnel tunnel);
 
@@ -35,7 +41,7 @@ class TableCopy {
   std::uint64_t stream_number_ = 0;
   std::uint64_t complete_stream_number_ = 0;
   absl::btree_map<OwnerId, Entry> nodes_;
-  absl::btree_map<Vni, Entry> networks_;
+  absl::btree_map<Vni, NetworkEntry> networks_;
   absl::btree_map<TunnelIndex, Entry> tunnels_;
 };
 

@@ -6,9 +6,13 @@
 #include <string>
 
 #include "proto/steering.pb.h"
+#include "shared/common/error.h"
 #include "shared/common/identifiers.h"
 
 namespace ipsecgw {
+
+[[nodiscard]] const proto::NetworkOrigin& get_network_origin(const proto::SteeringUpdate& update,
+                                                             Vni vni);
 
 // A store that has lost writes may name a VNI's earlier tenant, while the VTEPs have its later one.
 // A front end therefore remembers each VNI's last tenant across a change of generation, and
@@ -16,10 +20,15 @@ namespace ipsecgw {
 // lost a VNI's network altogether. So if a network still existed at the end of its generation, a
 // later network of another tenant on its VNI is contested too, until the operator ends its
 // suspension. The networks of every front-end group count, because a VNI can change groups.
+//
+// A history from the disk may instead be older than the store, because a VNI can change tenants
+// while a front end is stopped. It contests only what that cannot explain.
 class VniHistory {
  public:
-  // saved_state is empty, or from export_state() of the previous incarnation.
+  // saved_state is empty, or from export_state() of an incarnation that has left its generation.
   explicit VniHistory(const std::string& saved_state = "");
+  // saved_state is from export_state() of any earlier incarnation.
+  [[nodiscard]] static Expected<VniHistory> parse_stored_state(const std::string& saved_state);
 
   // Removes the uid of each contested or suspended network from update, so that workers refuse its
   // packets in both directions. Call it for each update that is applied.
@@ -30,12 +39,25 @@ class VniHistory {
     return contested_networks_;
   }
   [[nodiscard]] std::string export_state() const;
+  // Grows with each complete table that may have changed the result of export_state().
+  [[nodiscard]] std::uint64_t get_version() const { return version_; }
 
  private:
-  // Returns whether network may carry packets.
-  bool admit_network(const proto::NetworkRecord& network);
+  void load_state(const proto::VniTenants& state);
+  // Returns whether network, of update, may carry packets.
+  bool admit_network(const proto::NetworkRecord& network, const proto::SteeringUpdate& update);
+  // Whether network, of the first table, may precede the last tenant of its VNI.
+  [[nodiscard]] bool may_be_revived(const proto::NetworkRecord& network,
+                                    const proto::SteeringUpdate& update) const;
+  void finish_table(const proto::SteeringUpdate& update);
 
-  std::map<Vni, std::string> last_tenants_;
+  std::map<Vni, proto::VniTenant> last_tenants_;
+  // Of the last complete table from a controller.
+  std::uint64_t cluster_generation_ = 0;
+  Revision revision_ = 0;
+  bool is_from_disk_ = false;
+  bool has_changes_ = true;  // Since version_ grew.
+  std::uint64_t version_ = 0;
   // Those whose last tenant has a network in this generation.
   absl::flat_hash_set<Vni> live_vnis_;
   // Those that were live before the current stream began. Its first complete update deletes them.

@@ -143,5 +143,102 @@ TEST(VniHistoryTest, OutlastsTheEmptyStoreBeforeARestore) {
   EXPECT_FALSE(is_network_admitted(history, "first", 1));
 }
 
+// What a front end's first table after its start has under VNI 100.
+struct FirstTable {
+  std::uint64_t tenant_uid = 0;  // Zero omits the network.
+  NetworkUid network_uid = 0;
+  Revision create_revision = 0;
+  std::uint64_t cluster_generation = 1;
+  bool may_have_lost_writes = false;
+  bool is_suspended = false;
+};
+
+// Every tenant has the same name.
+bool apply_first_table(VniHistory& history, const FirstTable& table) {
+  proto::SteeringUpdate update;
+  update.set_sequence_number(1);
+  update.set_is_complete(true);
+  update.set_revision(table.create_revision + 1);
+  update.set_cluster_generation(table.cluster_generation);
+  update.set_may_have_lost_writes(table.may_have_lost_writes);
+  if (table.tenant_uid != 0) {
+    proto::NetworkRecord& network = *update.add_networks();
+    network.set_vni(100);
+    network.set_tenant("acme");
+    network.set_uid(table.network_uid);
+    proto::NetworkOrigin& origin = (*update.mutable_network_origins())[100];
+    origin.set_tenant_uid(table.tenant_uid);
+    origin.set_create_revision(table.create_revision);
+    network.set_is_suspended(table.is_suspended);
+  }
+  history.filter_update(update);
+  return !update.networks().empty() && update.networks(0).uid() != 0;
+}
+
+constexpr FirstTable earlier_table{.tenant_uid = 1, .network_uid = 11, .create_revision = 10};
+constexpr FirstTable saved_table{.tenant_uid = 2, .network_uid = 12, .create_revision = 20};
+constexpr FirstTable later_table{.tenant_uid = 3, .network_uid = 13, .create_revision = 30};
+
+std::string export_saved_table() {
+  VniHistory history;
+  EXPECT_TRUE(apply_first_table(history, saved_table));
+  return history.export_state();
+}
+
+bool is_admitted_after_restart(const FirstTable& table) {
+  VniHistory history = *VniHistory::parse_stored_state(export_saved_table());
+  return apply_first_table(history, table);
+}
+
+TEST(VniHistoryTest, BlocksAnEarlierTenantOfTheSameName) {
+  VniHistory history(export_saved_table());
+  EXPECT_FALSE(apply_first_table(history, earlier_table));
+}
+
+TEST(VniHistoryTest, AdmitsANetworkWhoseTenantRecordWasRepaired) {
+  EXPECT_TRUE(is_admitted_after_restart({.tenant_uid = 9, .network_uid = 12}));
+}
+
+TEST(VniHistoryTest, StoredStateBlocksAnEarlierTenantButNotALaterOne) {
+  EXPECT_FALSE(is_admitted_after_restart(earlier_table));
+  EXPECT_TRUE(is_admitted_after_restart(saved_table));
+  FirstTable table = later_table;
+  EXPECT_TRUE(is_admitted_after_restart(table));
+  table.may_have_lost_writes = true;
+  EXPECT_TRUE(is_admitted_after_restart(table));
+}
+
+TEST(VniHistoryTest, StoredStateOfAnotherGenerationBlocksOnlyAfterLostWrites) {
+  for (FirstTable table : {earlier_table, later_table}) {
+    table.cluster_generation = 2;
+    EXPECT_TRUE(is_admitted_after_restart(table));
+    table.may_have_lost_writes = true;
+    EXPECT_FALSE(is_admitted_after_restart(table));
+  }
+}
+
+TEST(VniHistoryTest, StoredStateCountsAnAbsentNetworkAsLostOnlyAfterLostWrites) {
+  for (const bool may_have_lost_writes : {false, true}) {
+    VniHistory history = *VniHistory::parse_stored_state(export_saved_table());
+    apply_first_table(history, {.may_have_lost_writes = may_have_lost_writes});
+    history = *VniHistory::parse_stored_state(history.export_state());
+    EXPECT_EQ(apply_first_table(history, later_table), !may_have_lost_writes);
+  }
+}
+
+TEST(VniHistoryTest, SuspensionCanEndWhileTheFrontendIsStopped) {
+  VniHistory suspending_history = *VniHistory::parse_stored_state(export_saved_table());
+  FirstTable table = earlier_table;
+  table.is_suspended = true;
+  EXPECT_FALSE(apply_first_table(suspending_history, table));
+  table.is_suspended = false;
+
+  for (const bool may_have_lost_writes : {false, true}) {
+    VniHistory history = *VniHistory::parse_stored_state(suspending_history.export_state());
+    table.may_have_lost_writes = may_have_lost_writes;
+    EXPECT_EQ(apply_first_table(history, table), !may_have_lost_writes);
+  }
+}
+
 }  // namespace
 }  // namespace ipsecgw

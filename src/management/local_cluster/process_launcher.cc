@@ -36,6 +36,7 @@ OrderedJson make_role_config(const std::filesystem::path& directory, const Manif
   }
   if (process.role == ProcessRole::frontend) {
     set_edge_endpoints(manifest.get_edge_endpoints(), file);
+    file["state_directory"] = "../frontend-state";
     // The caller's namespace is the only router, and nothing is known to be beyond it.
     file["peer_responders"] = file["tenant_responders"] = "none";
   }
