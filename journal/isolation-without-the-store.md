@@ -54,7 +54,7 @@ Reporting remembered VNIs to the scheduler was rejected, because the front end w
 ## What remains
 
 - A deployment without a shared directory needs one command after each restart of the whole store, before its next new network.
-- A handover that no running front end remembers is an assumption, which [the manual](../docs/security.md#vnis-after-lost-writes) states.
+- Front ends have since got [a disk and tenants' uids](bugs/vni-tenant-forgotten-or-confused.md). A handover that no front end remembers is an assumption, which [the manual](../docs/security.md#vnis-after-lost-writes) states.
 - The record of a deleted network's VNI stays, because without a lease only it tells which VNIs a lost member may forward.
 
 ## Tests

@@ -11,3 +11,7 @@
 A router that answers no probe and has never sent anything cannot be told from an absent one, and still fails the leg.
 
 **Cost.** A diagnosis with silent VTEPs reads the totals of the tenant's tunnels.
+
+**Still open.** The state of such an office stays `up` until its next rekey or a packet from the network, because a tunnel with default fields has no idle check.
+A default `dpd_delay` was considered and not built: it would replace the check after 30 s of unanswered packets, and its checks would share one queue with those that move routes.
+A fix needs a separate report from the node, which the shard ignores for laptops and while that queue has a backlog.

@@ -42,9 +42,28 @@ HalfOpenTable::HalfOpenTable(ControllerContext& context, ShardTelemetry& telemet
       expiry_timer_(context.loop) {
   expiry_timer_.start_periodic(1s, [this] { remove_expired_entries(); });
   session_subscription_ = context.state.sessions.add_listener(
-      [this](TunnelIndex /*key*/, const auto* /*previous*/, const auto* current) {
-        if (current != nullptr) remove_stored_entries(current->record);
+      [this](TunnelIndex index, const auto* previous, const auto* current) {
+        if (current == nullptr) {
+          last_ids_by_tunnel_.erase(index);
+          return;
+        }
+        remove_stored_entries(current->record);
+        if (previous == nullptr ||
+            previous->record.handshake_revision() != current->record.handshake_revision()) {
+          last_ids_by_tunnel_[index] = last_id_;
+        }
       });
+}
+
+Revision HalfOpenTable::find_preceding_revision(const Handshake& handshake,
+                                                TunnelIndex index) const {
+  const proto::SessionRecord* session = context_.state.sessions.find_record(index);
+  const auto last_id = last_ids_by_tunnel_.find(index);
+  if (session == nullptr || handshake.origin != context_.transport.get_local_member().incarnation ||
+      (last_id != last_ids_by_tunnel_.end() && handshake.number <= last_id->second)) {
+    return 0;
+  }
+  return session->handshake_revision();
 }
 
 void HalfOpenTable::handle_sa_init(const IncarnationId& frontend, const ike::Header& header,
@@ -181,7 +200,7 @@ void HalfOpenTable::finish_key_exchange(EntryId id, Expected<ike::HalfOpenSa> ha
   }
   ids_by_local_spi_.emplace(half_open_sa->get_local_spi(), id);
   const Handshake& handshake = entry.stage.emplace<Handshake>(
-      Handshake{ReplicatedHandshake::create(context_, std::move(*half_open_sa))});
+      Handshake{ReplicatedHandshake::create(context_, std::move(*half_open_sa), id)});
   replicator_.send_copy(handshake,
                         [this, frontend = entry.frontend,
                          response = ike::Datagram{path, handshake.half_open_sa.get_response()}] {

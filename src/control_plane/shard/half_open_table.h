@@ -60,6 +60,11 @@ class HalfOpenTable {
   void handle_sa_init(const IncarnationId& frontend, const ike::Header& header,
                       const ike::Datagram& datagram);
   void handle_copy(const proto::HandshakeCopy& copy) { copies_.handle_copy(copy); }
+  void handle_release(const proto::HandshakeRelease& release) { copies_.handle_release(release); }
+  // Returns the handshake_revision of the tunnel's session if the mirror had it before handshake
+  // began, or else zero.
+  [[nodiscard]] Revision find_preceding_revision(const Handshake& handshake,
+                                                 TunnelIndex index) const;
 
   // Takes over a copy whose origin is deposed. The result is null, or valid until control returns
   // to the event loop.
@@ -104,6 +109,8 @@ class HalfOpenTable {
   absl::flat_hash_map<Initiator, EntryId> ids_by_initiator_;
   absl::flat_hash_map<ike::IkeSpi, EntryId> ids_by_local_spi_;
   EntryId last_id_ = 0;
+  // The value of last_id_ when the mirror got each tunnel's latest handshake.
+  absl::flat_hash_map<TunnelIndex, EntryId> last_ids_by_tunnel_;
   HandshakeSources sources_;
   std::size_t key_exchange_count_ = 0;
   TimePoint cookie_end_time_;

@@ -29,7 +29,7 @@ HandshakeClaims::Insertion HandshakeClaims::insert_claim(proto::HandshakeClaimsR
 
 bool HandshakeClaims::poll_claim(const ReplicatedHandshake& handshake, std::uint64_t tunnel_uid,
                                  Task retry) {
-  if (!handshake.backup) return true;  // Its only holder selects a tunnel once.
+  if (replicator_.is_only_holder(handshake)) return true;  // Its only holder selects a tunnel once.
   const ike::IkeSpi local_spi = handshake.half_open_sa.get_local_spi();
   proto::HandshakeClaim claim;
   claim.set_local_ike_spi(local_spi);
@@ -47,13 +47,28 @@ bool HandshakeClaims::poll_claim(const ReplicatedHandshake& handshake, std::uint
       retries_.insert_or_assign(local_spi, std::move(retry)).second) {
     Transaction transaction;
     table.add_put(transaction, bucket_index, bucket);
-    commit_claim(local_spi, std::move(transaction));
+    commit_claim(handshake, std::move(transaction));
   }
   return insertion == Insertion::already_present;
 }
 
+void HandshakeClaims::handle_release_answer(const proto::HandshakeRelease& answer) {
+  replicator_.handle_release_answer(answer);
+  const auto entry = retries_.find(answer.local_ike_spi());
+  if (entry == retries_.end()) return;
+  const Task retry = entry->second;  // The call may replace the entry.
+  retry();
+}
+
 // The retry reads the result from the mirror, so an `unknown` transaction may be applied later.
-void HandshakeClaims::commit_claim(ike::IkeSpi local_spi, Transaction transaction) {
+void HandshakeClaims::commit_claim(const ReplicatedHandshake& handshake, Transaction transaction) {
+  const ike::IkeSpi local_spi = handshake.half_open_sa.get_local_spi();
+  context_.loop.post_delayed_task(
+      context_.is_store_reachable ? store_timeout : 0s,
+      scope_.bind_callback(
+          [this, local_spi, request_release = replicator_.bind_release_request(handshake)] {
+            if (retries_.contains(local_spi)) request_release();
+          }));
   const auto run_retry = [this, local_spi] { retries_.extract(local_spi).mapped()(); };
   context_.store.commit_transaction(
       std::move(transaction), scope_.bind_callback([this, run_retry](CommitOutcome outcome) {

@@ -16,25 +16,31 @@ class HandshakeClaims {
   // A store without a quorum may answer `unknown` at once.
   static constexpr Duration unknown_outcome_backoff = 100ms;
 
+  // After this long without an answer of the store, the origin asks the backup to give up its copy.
+  static constexpr Duration store_timeout = 500ms;
+
   enum class Insertion : std::uint8_t { inserted, already_present, refused };
 
   // Over the life of bucket, it returns `inserted` at most once for a handshake.
   [[nodiscard]] static Insertion insert_claim(proto::HandshakeClaimsRecord& bucket,
                                               const proto::HandshakeClaim& claim);
 
-  HandshakeClaims(ControllerContext& context, ShardTelemetry& telemetry)
-      : context_(context), telemetry_(telemetry) {}
+  HandshakeClaims(ControllerContext& context, ShardTelemetry& telemetry,
+                  HandshakeReplicator& replicator)
+      : context_(context), telemetry_(telemetry), replicator_(replicator) {}
 
   // Returns whether handshake, whose peer must be authenticated, may be sent to tunnel_uid. If that
   // is undecided, it writes the claim, and then calls the latest retry for handshake.
   [[nodiscard]] bool poll_claim(const ReplicatedHandshake& handshake, std::uint64_t tunnel_uid,
                                 Task retry);
+  void handle_release_answer(const proto::HandshakeRelease& answer);
 
  private:
-  void commit_claim(ike::IkeSpi local_spi, Transaction transaction);
+  void commit_claim(const ReplicatedHandshake& handshake, Transaction transaction);
 
   ControllerContext& context_;
   ShardTelemetry& telemetry_;
+  HandshakeReplicator& replicator_;
   absl::flat_hash_map<ike::IkeSpi, Task> retries_;  // One for each transaction in flight.
   CallbackScope scope_;
 };

@@ -31,9 +31,11 @@ std::pair<bool, std::size_t> get_progress(const ReplicatedHandshake& handshake) 
 }  // namespace
 
 ReplicatedHandshake ReplicatedHandshake::create(const ControllerContext& context,
-                                                ike::HalfOpenSa half_open_sa) {
+                                                ike::HalfOpenSa half_open_sa,
+                                                std::uint64_t number) {
   ReplicatedHandshake handshake{.half_open_sa = std::move(half_open_sa),
                                 .origin = context.transport.get_local_member().incarnation,
+                                .number = number,
                                 .sign_in_seed = Bytes(sign_in_seed_size)};
   context.random.fill_bytes(handshake.sign_in_seed);
   // A handshake with a backup needs a claim in the store.
@@ -80,6 +82,7 @@ void HandshakeReplicator::send_copy(const ReplicatedHandshake& handshake, Task s
   proto::HandshakeCopy& copy = *message.mutable_shard_message()->mutable_handshake_copy();
   *copy.mutable_origin() = to_proto(handshake.origin);
   copy.set_copy_id(++last_copy_id_);
+  copy.set_handshake_number(handshake.number);
   copy.set_half_open_sa(copy_to_string(handshake.half_open_sa.serialize_state()));
   copy.set_sign_in_seed(copy_to_string(handshake.sign_in_seed));
   for (const std::string& request : handshake.sign_in_requests) copy.add_sign_in_requests(request);
@@ -97,6 +100,34 @@ void HandshakeReplicator::handle_acknowledgement(std::uint64_t copy_id) {
   if (const auto entry = pending_copies_.extract(copy_id)) entry.mapped().send_response();
 }
 
+Task HandshakeReplicator::bind_release_request(const ReplicatedHandshake& handshake) const {
+  if (!handshake.backup || handshake.origin != context_.transport.get_local_member().incarnation)
+    return [] {};
+  return [this, origin = handshake.origin, backup = *handshake.backup, number = handshake.number,
+          local_spi = handshake.half_open_sa.get_local_spi()] {
+    proto::ControlMessage message;
+    proto::HandshakeRelease& release =
+        *message.mutable_shard_message()->mutable_handshake_release();
+    *release.mutable_origin() = to_proto(origin);
+    release.set_released_number(number);
+    release.set_local_ike_spi(local_spi);
+    context_.transport.send_message(backup, std::move(message));
+  };
+}
+
+void HandshakeReplicator::handle_release_answer(const proto::HandshakeRelease& answer) {
+  proto::HandshakeRelease& release = releases_[to_incarnation_id(answer.backup())];
+  if (answer.released_number() > release.released_number()) release = answer;
+}
+
+bool HandshakeReplicator::is_only_holder(const ReplicatedHandshake& handshake) const {
+  if (!handshake.backup) return true;
+  const auto release = releases_.find(*handshake.backup);
+  return handshake.origin == context_.transport.get_local_member().incarnation &&
+         release != releases_.end() && handshake.number <= release->second.released_number() &&
+         handshake.number > release->second.taken_number();
+}
+
 void HandshakeReplicator::expire_copies() {
   while (!pending_copies_.empty()) {
     const auto& [copy_id, copy] = *pending_copies_.begin();
@@ -112,6 +143,7 @@ void HandshakeCopies::handle_copy(const proto::HandshakeCopy& copy) {
   const IncarnationId origin = to_incarnation_id(copy.origin());
   add_copy({.half_open_sa = std::move(*half_open_sa),
             .origin = origin,
+            .number = copy.handshake_number(),
             .backup = context_.transport.get_local_member().incarnation,
             .sign_in_seed = {copy.sign_in_seed().begin(), copy.sign_in_seed().end()},
             .sign_in_requests = {copy.sign_in_requests().begin(), copy.sign_in_requests().end()},
@@ -122,11 +154,25 @@ void HandshakeCopies::handle_copy(const proto::HandshakeCopy& copy) {
   context_.transport.send_message(origin, std::move(acknowledgement));
 }
 
+void HandshakeCopies::handle_release(proto::HandshakeRelease release) {
+  const IncarnationId origin = to_incarnation_id(release.origin());
+  OriginNumbers& numbers = numbers_by_origin_[origin];
+  numbers.released_number = std::max(numbers.released_number, release.released_number());
+  *release.mutable_backup() = to_proto(context_.transport.get_local_member().incarnation);
+  release.set_taken_number(numbers.taken_number);
+  proto::ControlMessage answer;
+  *answer.mutable_shard_message()->mutable_handshake_release() = std::move(release);
+  context_.transport.send_message(origin, std::move(answer));
+}
+
 std::optional<ReplicatedHandshake> HandshakeCopies::take_over_handshake(ike::IkeSpi local_spi) {
   const auto id = ids_by_local_spi_.find(local_spi);
   if (id == ids_by_local_spi_.end()) return std::nullopt;
   const ReplicatedHandshake& copy = entries_.at(id->second).handshake;
   if (!copy.is_origin_deposed(context_.state)) return std::nullopt;
+  OriginNumbers& numbers = numbers_by_origin_[copy.origin];
+  if (copy.number <= numbers.released_number) return std::nullopt;
+  numbers.taken_number = std::max(numbers.taken_number, copy.number);
   ReplicatedHandshake handshake = copy;
   handshake.child_origin.emplace();
   remove_entry(id->second);

@@ -19,7 +19,8 @@ struct ReplicatedHandshake {
 
   // For a handshake whose IKE_SA_INIT this controller answers.
   [[nodiscard]] static ReplicatedHandshake create(const ControllerContext& context,
-                                                  ike::HalfOpenSa half_open_sa);
+                                                  ike::HalfOpenSa half_open_sa,
+                                                  std::uint64_t number);
 
   // Whether origin is out of service. The backup acts only then, to avoid duplicate work.
   [[nodiscard]] bool is_origin_deposed(const ClusterState& state) const;
@@ -34,7 +35,8 @@ struct ReplicatedHandshake {
   [[nodiscard]] bool add_radius_reply(std::size_t round_index, const radius::Reply& reply);
 
   ike::HalfOpenSa half_open_sa;
-  IncarnationId origin;  // The controller that answered IKE_SA_INIT.
+  IncarnationId origin;      // The controller that answered IKE_SA_INIT.
+  std::uint64_t number = 0;  // Orders the handshakes of origin by the arrival of IKE_SA_INIT.
   std::optional<IncarnationId> backup;
   // A sign-in derives its random values from the seed, so its requests determine its state.
   Bytes sign_in_seed;
@@ -57,6 +59,12 @@ class HandshakeReplicator {
   void send_copy(const ReplicatedHandshake& handshake, Task send_response);
   void handle_acknowledgement(std::uint64_t copy_id);
 
+  // Returns a task that asks the backup to take over neither handshake nor an earlier one.
+  [[nodiscard]] Task bind_release_request(const ReplicatedHandshake& handshake) const;
+  void handle_release_answer(const proto::HandshakeRelease& answer);
+  // Whether no other controller has acted on handshake, or ever will.
+  [[nodiscard]] bool is_only_holder(const ReplicatedHandshake& handshake) const;
+
  private:
   struct PendingCopy {
     TimePoint deadline;
@@ -68,6 +76,7 @@ class HandshakeReplicator {
   ControllerContext& context_;
   std::map<std::uint64_t, PendingCopy> pending_copies_;
   std::uint64_t last_copy_id_ = 0;
+  std::map<IncarnationId, proto::HandshakeRelease> releases_;  // The highest answer, by backup.
   Timer timer_{context_.loop};
 };
 
@@ -78,7 +87,8 @@ class HandshakeCopies {
       : context_(context), max_entry_count_(max_entry_count), entry_lifetime_(entry_lifetime) {}
 
   void handle_copy(const proto::HandshakeCopy& copy);
-  // Removes and returns the copy if its origin is deposed.
+  void handle_release(proto::HandshakeRelease release);
+  // Removes and returns the copy if its origin is deposed, and has not had it released.
   [[nodiscard]] std::optional<ReplicatedHandshake> take_over_handshake(ike::IkeSpi local_spi);
   void remove_copy(ike::IkeSpi local_spi);
   void remove_expired_copies();
@@ -94,6 +104,13 @@ class HandshakeCopies {
     TimePoint radius_expiry_time;  // A sign-in that a RADIUS server answers lasts until then.
   };
 
+  // The highest numbers of one origin's handshakes. They outlast the copies, which may arrive
+  // again.
+  struct OriginNumbers {
+    std::uint64_t released_number = 0;
+    std::uint64_t taken_number = 0;
+  };
+
   void add_copy(ReplicatedHandshake handshake);
   void remove_entry(EntryId id);
 
@@ -104,6 +121,7 @@ class HandshakeCopies {
   absl::flat_hash_map<ike::IkeSpi, EntryId> ids_by_local_spi_;
   EntryId last_id_ = 0;
   HandshakeSources sources_;
+  std::map<IncarnationId, OriginNumbers> numbers_by_origin_;
 };
 
 }  // namespace ipsecgw

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control_plane/shard/half_open_table.h"
@@ -118,6 +119,7 @@ TEST_F(HandshakeReplicationTest, CopiesAreBoundedSharedBetweenSourcesAndExpire) 
         ike::screen_sa_init(request, {}, std::nullopt).value(), 1, observer.random);
     proto::HandshakeCopy copy;
     copy.set_half_open_sa(copy_to_string(half_open_sa->serialize_state()));
+    copy.set_handshake_number(1);
     copies.handle_copy(copy);
     return half_open_sa->get_local_spi();
   };
@@ -238,6 +240,75 @@ TEST_F(TwoHoldersTest, BackupCompletesAHandshakeWhoseOriginDiedDuringItsClaim) {
   send_from_peer(peer->sent_datagrams.at(1));
   loop.run_for(500ms);
   EXPECT_TRUE(wait_until_same_child(1, *peer));
+}
+
+TEST_F(TwoHoldersTest, BackupThatHasReleasedAHandshakeDoesNotTakeItOver) {
+  create_tunnel(2);
+  start_handshake();
+  set_store_reachable(1, false);
+  send_request(1, /*controller=*/1);
+  delete_first_tunnel_and_repeat_copy();
+  send_request(2, /*controller=*/0);
+  loop.run_for(10s);
+  EXPECT_EQ(count_sessions(), 0);
+}
+
+TEST_F(TwoHoldersTest, BackupThatHasTakenAHandshakeOverDoesNotReleaseIt) {
+  create_tunnel(2);
+  start_handshake();
+  set_store_reachable(1, false);
+  send_request(1, /*controller=*/0);
+  delete_first_tunnel_and_repeat_copy();
+  send_request(2, /*controller=*/1);
+  loop.run_for(10s);
+  EXPECT_EQ(count_sessions(), 0);
+}
+
+enum class StoreState : std::uint8_t { running, just_failed, failed };
+
+struct StoreOutageHandshakeTest : HandshakeReplicationTest,
+                                  ::testing::WithParamInterface<StoreState> {
+  StoreOutageHandshakeTest() {
+    for (const std::size_t index : {0, 1}) {
+      if (GetParam() == StoreState::running) break;
+      set_store_reachable(index, false);
+      controllers[index]->context.is_store_reachable = GetParam() == StoreState::just_failed;
+      controllers[index]->store.set_call_policy(
+          [] { return MemoryStoreClient::CallBehavior{.is_request_lost = true, .timeout = 5s}; });
+    }
+    for (const std::size_t index : {0, 1}) {
+      controllers[index]->host->set_peers(
+          {controllers[1 - index]->transport->get_local_member().incarnation});
+    }
+  }
+};
+
+TEST_P(StoreOutageHandshakeTest, EachRestartOfADeviceReplacesItsIkeSa) {
+  TestPeer& peer = add_peer(1);
+  for (std::size_t count = 1; count <= 6; ++count) {
+    peer.session = {};
+    peer.start_handshake();
+    loop.run_for(10s);  // The previous child SA lingers.
+
+    ASSERT_TRUE(have_same_child(1, peer)) << count;
+    ASSERT_EQ(controllers[0]->state.sessions.find_record(1)->local_ike_spis_size(), 1) << count;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(StoreStates, StoreOutageHandshakeTest,
+                         ::testing::Values(StoreState::running, StoreState::just_failed,
+                                           StoreState::failed));
+
+TEST_F(HandshakeReplicationTest, KnownIssueHandshakeStallsIfItsBackupFailsWithTheStore) {
+  TestPeer& peer = run_sa_init();
+  controllers[0].reset();
+  grant_shards(1);
+  set_store_reachable(1, false);
+
+  send_auth_request(peer, 1);
+  loop.run_for(10s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(have_same_child(1, peer)), "have_same_child");
 }
 
 TEST_F(HandshakeReplicationTest, WrongKeyCausesNoClaim) {

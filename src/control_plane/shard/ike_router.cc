@@ -88,6 +88,11 @@ void IkeRouter::handle_shard_message(const proto::ShardMessage& message) {
     return sign_in_services_.handle_password_failure(message.password_failure());
   }
   if (message.has_handshake_copy()) return half_open_.handle_copy(message.handshake_copy());
+  if (message.has_handshake_release()) {
+    const proto::HandshakeRelease& release = message.handshake_release();
+    return release.has_backup() ? claims_.handle_release_answer(release)
+                                : half_open_.handle_release(release);
+  }
   if (message.acknowledged_copy_id() != 0) {
     return replicator_.handle_acknowledgement(message.acknowledged_copy_id());
   }
@@ -314,6 +319,8 @@ bool IkeRouter::forward_datagram(const TunnelReference& tunnel, const proto::Ike
   if (handshake != nullptr) {
     body.set_half_open_sa(copy_to_string(handshake->half_open_sa.serialize_state()));
     *body.mutable_child_origin() = handshake->select_child_origin(context_.state, tunnel.index);
+    body.set_preceding_handshake_revision(
+        half_open_.find_preceding_revision(*handshake, tunnel.index));
   } else if (local_handler_(body)) {
     return true;
   }

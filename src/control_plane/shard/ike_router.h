@@ -82,7 +82,7 @@ class IkeRouter {
   LocalHandler local_handler_;
   TunnelDirectory directory_;
   HandshakeReplicator replicator_{context_};
-  HandshakeClaims claims_{context_, telemetry_};
+  HandshakeClaims claims_{context_, telemetry_, replicator_};
   SignInServices sign_in_services_;
   HalfOpenTable half_open_;
   ike::HandshakeReassembler reassembler_;

@@ -3,16 +3,19 @@
 namespace ipsecgw {
 namespace {
 
-IpAddress get_destination_prefix(const IpAddress& address) {
-  return address.fill_host_bits(address.is_ipv4() ? 24 : 48, false);
+IpPrefix get_destination_prefix(const IpAddress& address, bool is_proven) {
+  const std::size_t network_length = address.is_ipv4() ? 24 : 48;
+  const auto length =
+      static_cast<std::uint8_t>(is_proven ? address.get_bit_count() : network_length);
+  return {address.fill_host_bits(length, false), length};
 }
 
 }  // namespace
 
 std::shared_ptr<const InitiationLimiter::TokenRequest> InitiationLimiter::request_token(
-    const IpAddress& address, const std::string& tenant, Task on_grant) {
+    const IpAddress& address, bool is_proven, const std::string& tenant, Task on_grant) {
   if (!timer_.is_pending()) timer_.start_periodic(token_interval, [this] { serve_destinations(); });
-  Destination& destination = destinations_[get_destination_prefix(address)];
+  Destination& destination = destinations_[get_destination_prefix(address, is_proven)];
   const bool is_granted =
       destination.requests_by_tenant.empty() && destination.bucket.take_tokens(loop_.get_time());
   auto request =
@@ -22,10 +25,12 @@ std::shared_ptr<const InitiationLimiter::TokenRequest> InitiationLimiter::reques
 }
 
 void InitiationLimiter::refund_token(const IpAddress& address) {
-  const auto entry = destinations_.find(get_destination_prefix(address));
-  if (entry == destinations_.end()) return;
-  entry->second.bucket.charge_tokens(loop_.get_time(), -1);
-  grant_tokens(entry->second);
+  for (const bool is_proven : {false, true}) {
+    const auto entry = destinations_.find(get_destination_prefix(address, is_proven));
+    if (entry == destinations_.end()) continue;
+    entry->second.bucket.charge_tokens(loop_.get_time(), -1);
+    grant_tokens(entry->second);
+  }
 }
 
 void InitiationLimiter::grant_tokens(Destination& destination) {

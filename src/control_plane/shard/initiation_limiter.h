@@ -13,6 +13,7 @@ namespace ipsecgw {
 
 // Any tenant can name any public peer_address in each of its tunnels. Each destination, which is an
 // IPv4 /24 or an IPv6 /48, therefore has a token bucket, which serves tenants in round-robin order.
+// An address that has completed a handshake is no tenant's choice, and is a destination of its own.
 class InitiationLimiter {
  public:
   static constexpr Duration token_interval = 1s;
@@ -28,6 +29,7 @@ class InitiationLimiter {
   explicit InitiationLimiter(EventLoop& loop) : loop_(loop) {}
 
   [[nodiscard]] std::shared_ptr<const TokenRequest> request_token(const IpAddress& address,
+                                                                  bool is_proven,
                                                                   const std::string& tenant,
                                                                   Task on_grant);
   // For a handshake that succeeded, so that a device with many tunnels gets them at its own pace.
@@ -44,7 +46,7 @@ class InitiationLimiter {
   void serve_destinations();
 
   EventLoop& loop_;
-  std::map<IpAddress, Destination> destinations_;
+  std::map<IpPrefix, Destination> destinations_;
   Timer timer_{loop_};
 };
 

@@ -45,6 +45,11 @@ std::optional<IpAddress> find_initiation_address(const TunnelRecords& records) {
   return peer ? std::optional(peer->address) : std::nullopt;
 }
 
+bool is_reconnection_address(const TunnelRecords& records, const IpAddress& address) {
+  const std::optional<Endpoint> peer = find_reconnection_peer(records);
+  return peer && peer->address == address;
+}
+
 Expected<InitiationPaths> get_initiation_paths(const TunnelContext& context) {
   constexpr std::uint16_t ike_port = 500;
   constexpr std::uint16_t nat_t_port = 4500;

@@ -38,8 +38,11 @@ struct InitiationPaths {
 // Returns nullopt if the gateway only responds.
 [[nodiscard]] std::optional<IpAddress> find_initiation_address(const TunnelRecords& records);
 
-// Requires such an address. Fails if the gateway must not or cannot send to it. The error is for
-// the tenant.
+// Whether address has completed the handshake of SAs that the gateway has since lost.
+[[nodiscard]] bool is_reconnection_address(const TunnelRecords& records, const IpAddress& address);
+
+// Requires an initiation address. Fails if the gateway must not or cannot send to it. The error is
+// for the tenant.
 [[nodiscard]] Expected<InitiationPaths> get_initiation_paths(const TunnelContext& context);
 
 }  // namespace ipsecgw

@@ -85,7 +85,8 @@ TEST(InitiationLimiterTest, SuccessAndCancellationCostNoToken) {
   InitiationLimiter limiter(loop);
   const IpAddress address = IpAddress::parse("203.0.113.7").value();
   std::vector<std::shared_ptr<const InitiationLimiter::TokenRequest>> requests(100);
-  for (auto& request : requests) request = limiter.request_token(address, "acme", [] {});
+  for (auto& request : requests)
+    request = limiter.request_token(address, /*is_proven=*/false, "acme", [] {});
   requests.erase(requests.begin(), requests.end() - 2);
   EXPECT_FALSE(requests.front()->is_granted);
   limiter.refund_token(address);

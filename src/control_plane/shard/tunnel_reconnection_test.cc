@@ -65,6 +65,21 @@ TEST_F(TunnelReconnectionTest, InitiatesOnTheIkePortToADeviceWithoutEncapsulatio
   EXPECT_THAT(sent_paths, testing::ElementsAre("500 to 203.0.113.7:500"));
 }
 
+TEST_F(TunnelReconnectionTest, SilentDevicesDelayNoOtherAddressOfTheirNetwork) {
+  constexpr TunnelIndex tunnel_count = 100;
+  for (TunnelIndex index = 1; index <= tunnel_count; ++index) {
+    create_tunnel(index);
+    proto::ReconnectionRecord record;
+    *record.mutable_peer() =
+        to_proto(Endpoint::parse(fmt::format("203.0.113.{}:500", index)).value());
+    put_record(state.reconnections, index, record);
+  }
+
+  loop.run_for(2s);
+
+  EXPECT_EQ(std::set(sent_paths.begin(), sent_paths.end()).size(), tunnel_count);
+}
+
 TEST_F(TunnelReconnectionTest, EndsWhenTheDeviceConnectsByItself) {
   create_waiting_tunnel("203.0.113.7:40123");
 

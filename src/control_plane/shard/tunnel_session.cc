@@ -110,7 +110,9 @@ Expected<TunnelSession::Step> TunnelSession::create_message_step(
   }
   ASSIGN_OR_RETURN(auto half_open_sa,
                    ike::HalfOpenSa::restore_state(as_byte_span(message.half_open_sa())));
-  step.sa_init_revision = half_open_sa.get_store_revision();
+  // The store's revision stands still in an outage, but the session's grows with each handshake.
+  step.sa_init_revision =
+      std::max(half_open_sa.get_store_revision(), message.preceding_handshake_revision());
   step.child_origin = {message.child_origin().lineage(), message.child_origin().serial_number()};
   if (!message.completed_sign_in().empty()) {
     step.policy = create_ike_policy(context);
@@ -398,7 +400,7 @@ bool TunnelSession::poll_initiation_token(const TunnelContext& context) {
   }
   if (!token_request_ || token_request_->address != address) {
     token_request_ = context.services.initiation_limiter.request_token(
-        *address, tunnel.tenant(),
+        *address, is_reconnection_address(context, *address), tunnel.tenant(),
         [&work_queue = context.services.work_queue, index = context.index] {
           work_queue.add_ready(index);
         });
@@ -579,7 +581,9 @@ void TunnelSession::apply_effects(const TunnelContext& context, ike::Effects eff
     }
     if (event.kind == ike::EventKind::ike_sa_established) {
       uncommitted_handshake_revision_ =
-          std::max(context.state.get_revision(), sa_init_revision_) + 1;
+          std::max({context.state.get_revision(), sa_init_revision_,
+                    uncommitted_handshake_revision_.value_or(get_handshake_revision(context))}) +
+          1;
       initiation_.reset_backoff();
       const std::optional<ike::Path> path = session_->get_path();
       if (event.initiator == ike::Side::local && path) {
