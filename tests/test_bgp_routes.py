@@ -137,11 +137,13 @@ def test_static_office_reaches_the_allowed_range_of_a_bgp_office(
                    f"{source} reaches {destination}")
 
 
-def test_offices_outside_the_selectors_reach_each_other_despite_a_default_route(
-        network: BgpNetwork, resources: contextlib.ExitStack) -> None:
-    network.cluster.run_json(f"network update {network.path}", transit="on", selector=CLOUD_PREFIX)
+def connect_transit_offices(network: BgpNetwork, resources: contextlib.ExitStack,
+                            selectors: list[str]) -> list[tuple[BgpRouter, str]]:
+    """Return two routers of a network with a default route, and a host behind each."""
+    options = " ".join(f"--selector {selector}" for selector in selectors)
+    network.cluster.run_json(f"network update {network.path} {options}", transit="on")
     network.toggle_route("0.0.0.0/0")
-    ends = []
+    offices = []
     for number in (1, 2):
         router = BgpRouter(network, resources, f"dc{number}", 65_000 + number)
         prefix = get_site_prefix(number)
@@ -149,14 +151,40 @@ def test_offices_outside_the_selectors_reach_each_other_despite_a_default_route(
                                       f"ip route add local {prefix} dev lo")
         router.announce_prefix(prefix)
         router.start_daemon(BIRD)
-        ends.append((router, prefix))
+        offices.append((router, get_prefix_host(prefix)))
+    for (router, _), number in zip(offices, (2, 1)):
+        wait_until(lambda: get_site_prefix(number) in router.list_installed_prefixes(),
+                   f"{router.tunnel} has learned {get_site_prefix(number)}")
+    return offices
 
-    for (sender, source), (receiver, destination) in itertools.permutations(ends):
-        wait_until(lambda: destination in sender.list_installed_prefixes(),
-                   f"{sender.tunnel} has learned {destination}")
-        wait_until(lambda: probe_path(sender.namespace, get_prefix_host(source),
-                                      receiver.namespace, get_prefix_host(destination)),
+
+def test_offices_outside_the_selectors_reach_each_other_despite_a_default_route(
+        network: BgpNetwork, resources: contextlib.ExitStack) -> None:
+    offices = connect_transit_offices(network, resources, [CLOUD_PREFIX])
+
+    for (sender, source), (receiver, destination) in itertools.permutations(offices):
+        wait_until(lambda: probe_path(sender.namespace, source, receiver.namespace, destination),
                    f"{source} reaches {destination}")
+
+
+@pytest.mark.one_data_path
+@pytest.mark.parametrize("selector", [SITE_PREFIX, pytest.param(
+    "10.50.2.0/23", marks=pytest.mark.xfail(
+        strict=True, reason="the packet returns from the VTEP with an excluded source"))])
+def test_office_reaches_one_within_the_selectors_through_the_vtep(
+        network: BgpNetwork, resources: contextlib.ExitStack, selector: str) -> None:
+    network.cloud.run_commands("sysctl -w net.ipv4.ip_forward=1")
+    (sender, source), (receiver, destination) = connect_transit_offices(
+        network, resources, [CLOUD_PREFIX, selector])
+
+    def probe_outcome() -> str | None:
+        if probe_path(sender.namespace, source, receiver.namespace, destination):
+            return "delivered"
+        drops = network.cluster.run_json(f"tunnel show {receiver.tunnel}")["drops"]
+        is_dropped = selector != SITE_PREFIX and "selector_mismatch" in str(drops)
+        return "dropped" if is_dropped else None
+
+    assert wait_until(probe_outcome, "the packet is delivered or dropped") == "delivered"
 
 
 @pytest.mark.one_data_path

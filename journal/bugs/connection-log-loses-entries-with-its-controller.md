@@ -15,6 +15,6 @@ The former holder cannot just drop its entries, because a successor that has jus
 
 **Cost.** An entry has a new optional field of about 25 bytes before compression. Every controller reads every chunk once, and remembers its changes for one to two minutes. The copies can double the memory of waiting entries.
 
-**What remains.** The last second is still lost if all controllers stop within it, as the only one of a small cluster does. An entry that is written from a copy has no reason.
+**What remains.** The last second is still lost if all controllers stop within it, as the only one of a small cluster does (`KnownIssueEntryOutlivesTheOnlyController`). An entry that is written from a copy has no reason.
 
 **Tests.** `EntryOutlivesItsController`, `EntryOutlivesItsControllerIfTheNextHolderHasNoCopy`, `ControllerThatResumesRepeatsNoEntry` and `EntryOfAControllerThatWasCutOffIsStoredOnce`.

@@ -9,7 +9,7 @@
 **Fix.** The sending worker passes such a packet to a front end, which has all routes, and drops it there if the longest prefix leads to a VTEP. The front end marks each transit packet on the link, so the receiving worker does not take its source for a VTEP's host.
 Sending all learned prefixes to every worker was rejected: nodes' route tables are versioned by store revisions, and learned routes change without the store.
 
-**What remains.** If both offices lie within a route to a VTEP and the selectors cover only the destination, the packet still goes to the VTEP. It returns without the mark, and is dropped for its source.
+**What remains.** If both offices lie within a route to a VTEP and the selectors cover only the destination, the packet still goes to the VTEP. It returns without the mark, and is dropped for its source (`test_office_reaches_one_within_the_selectors_through_the_vtep`).
 
 **Cost.** A flag in the link format, and one or two more lookups for each transit packet in a front end.
 

@@ -272,6 +272,18 @@ TEST_F(ConnectionLogTest, EntryOutlivesItsControllerIfTheNextHolderHasNoCopy) {
   EXPECT_THAT(read_names("acme"), ElementsAre("office"));
 }
 
+TEST_F(ConnectionLogTest, KnownIssueEntryOutlivesTheOnlyController) {
+  std::optional<ConnectionRecorder> recorder(std::in_place, first.context);
+  connect_tunnel_and_move_shard();
+
+  recorder.reset();
+  const ConnectionRecorder successor(second.context);
+  loop.run_for(1min);
+
+  ASSERT_THAT(first.state.connection_logs.get_entries(), IsEmpty()) << "the issue is fixed";
+  GTEST_SKIP() << "expected failure: the successor has started after the change";
+}
+
 // Each controller believes that it holds the shard. first sees the changes late, and not all.
 TEST_F(ConnectionLogTest, ControllerThatResumesRepeatsNoEntry) {
   const ConnectionRecorder recorder(first.context);
