@@ -45,8 +45,8 @@ A fair rate without a scheduler needs another process to compute it. Neither was
 |---|---|
 | The simulated peak rate allows for one packet (9b0d2275) | At 8 kbit/s one packet is 0.7% of the measurement, and the tolerance was 0.5% |
 | Members that `store repair --lost` gave up must be stopped (6ea8b6d7, dc7dfbc7) | A majority cannot tell a forced repair from the loss of one member, so no gateway can avoid it |
-| The tests' IKE initiator retransmits after 10 s (2f525742) | RFC 7296, section 2.1, requires that. It can hide a request that is dropped without a fault, but none was in the few exchanges that were timed: the slowest took 0.04 s |
-| Large packets are repeated for longer (026e8b61) | The timed variant of that test keeps the old limit |
+| The tests' IKE initiator retransmits after 10 s (2f525742) | RFC 7296, section 2.1, requires that. It can hide a request that is dropped without a fault, but none was in 32 timed exchanges: the slowest took 0.09 s |
+| Large packets are repeated for longer (026e8b61) | The timed variant of that test keeps the old limit, and its three cases passed on the relay |
 | A repair may take effect at its first `fsync` (460317b6) | The test still requires that the crash happened, and checks the promises after it |
 | The simulated store outage exempts tunnels that move back (9ba9d2a5) | Without the exemption, seed 245 failed after such a move, which the manual describes. The check of packet loss still covers those tunnels |
 | A rollback test ignores a failed `cluster show` (957c6c65) | Its only controller restarts by design. It still waits for the same text, and a crash now fails the teardown |
