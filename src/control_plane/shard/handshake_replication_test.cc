@@ -57,6 +57,18 @@ TEST_F(HandshakeReplicationTest, ResponseWaitsForTheCopyFromWhichTheBackupContin
   EXPECT_EQ(count_copies() + get_metric("ipsecgw_ike_half_open_sas"), 0);
 }
 
+TEST_F(HandshakeReplicationTest, KnownIssueBackupAcknowledgesAnUnusableChild) {
+  TestPeer& peer = run_sa_init();
+  controllers[1].reset();
+  grant_shard(unused_shard_index, 0);
+
+  send_auth_request(peer, 0);
+
+  ASSERT_TRUE(wait_until_same_child(1, peer));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(peer.count_events(ike::EventKind::child_rekeyed), 0),
+                          "child_rekeyed");
+}
+
 TEST_F(HandshakeReplicationTest, OriginThatHasHandedItsShardsOverFinishesItsHandshake) {
   TestPeer& peer = run_sa_init();
   controllers[0]->state.shard_holders.set_candidates(
