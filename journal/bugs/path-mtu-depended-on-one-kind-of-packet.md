@@ -13,6 +13,9 @@
 **Fix.** Any large sent packet starts a round, and so does a TCP SYN in either direction. A lowered limit is probed again without any traffic.
 Probing at the SYN does not save that connection, which keeps its MSS. So until a worker has a result for the path, it clamps the MSS to fit 1,280 bytes. That also covers moves and failovers.
 
+An independent test broke the first version twice: it kept the result when the device came back from another address, and it took a round during an outage of the link for a device that answers no probe.
+A result now belongs to one address, and a round without a reply counts only if the device's packets arrived throughout it.
+
 | Option | Why not |
 |---|---|
 | Probe each tunnel when it connects | The first connection still precedes the result, and tunnels with only small packets would be probed for nothing |

@@ -44,14 +44,17 @@ OutputHeader make_probe_header(const HostedTunnel& tunnel, const InstalledSa& sa
 
 }  // namespace
 
-void PathMtuProber::scan_tunnel(HostedTunnel& tunnel) {
+void PathMtuProber::scan_tunnel(HostedTunnel& tunnel, bool has_received) {
   MtuProbeState& state = tunnel.mtu_probe;
   // A lowered limit can forbid every large packet.
   const bool needs_round =
       tunnel.peer.take_large_packet_flag() || tunnel.path_mtu.probed_value != 0;
   state.scan_count = std::min(state.scan_count + 1, MtuProbeState::max_interval_scan_count);
   const bool needs_search = state.scan_count == 1 && state.answered_size < state.max_size;
-  state.has_result |= state.max_size != 0 && state.scan_count > 1;
+  state.heard_scan_count =
+      has_received ? static_cast<std::uint8_t>(std::min(state.heard_scan_count + 1, UINT8_MAX)) : 0;
+  // A round during an outage of the link says nothing about the device.
+  state.has_result |= state.max_size != 0 && state.scan_count == 2 && state.heard_scan_count > 2;
   if (!(needs_round || needs_search) || !tunnel.is_forwarding()) return;
   const InstalledSa* sa = find_probed_sa(tunnel);
   if (sa == nullptr || !tunnel.egress.select_frontend()) return;
@@ -61,7 +64,7 @@ void PathMtuProber::scan_tunnel(HostedTunnel& tunnel) {
   const bool is_new_path = address != state.device_address;
   if (is_new_path) tunnel.path_mtu.probed_value = 0;
   if (header.destination.port == 0 || max_size <= get_min_mtu(address.get_family())) {
-    state.has_result = true;
+    state = {.device_address = sa->get_ike_peer().address, .has_result = true};
     return;
   }
   if (is_new_path || max_size > state.max_size) {
@@ -83,7 +86,8 @@ void PathMtuProber::scan_tunnel(HostedTunnel& tunnel) {
            .interval_scan_count = std::clamp(probe_backoff_factor * state.interval_scan_count,
                                              MtuProbeState::min_interval_scan_count,
                                              MtuProbeState::max_interval_scan_count),
-           .has_result = state.has_result && !is_new_path};
+           .has_result = state.has_result && !is_new_path,
+           .heard_scan_count = state.heard_scan_count};
   for (int count = 0; count < first_probe_count; ++count) send_probe(tunnel, header, max_size);
 }
 

@@ -21,7 +21,9 @@ struct MtuProbeState {
   std::uint32_t scan_count = 0;     // Since its start.
   std::uint32_t interval_scan_count = 0;
 
-  bool has_result = false;  // A round to device_address has had a reply, or has ended without one.
+  // A round to device_address has had a reply, or none although the device's packets kept arriving.
+  bool has_result = false;
+  std::uint8_t heard_scan_count = 0;  // Consecutive scans with a packet of the device, up to 255.
 };
 
 // Rounds run while a tunnel sends large packets, opens TCP connections, or has a lowered limit. A
@@ -36,8 +38,8 @@ class PathMtuProber {
   // output must outlive this object.
   explicit PathMtuProber(PacketOutput& output) : output_(output) {}
 
-  // Call it in each status scan.
-  void scan_tunnel(HostedTunnel& tunnel);
+  // Call it in each status scan. has_received: a packet of the device has arrived since the last.
+  void scan_tunnel(HostedTunnel& tunnel, bool has_received);
   static void handle_reply(HostedTunnel& tunnel, const WorkerProbeId& id);
 
  private:

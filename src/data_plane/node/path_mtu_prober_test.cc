@@ -4,12 +4,15 @@
 
 #include "data_plane/edge_probes/mtu_probe_format.h"
 #include "data_plane/node/testing/node_cluster.h"
+#include "shared/common/proto_conversion.h"
 #include "shared/common/testing/hex.h"
 #include "shared/packet/mtu_limits.h"
 #include "shared/packet/testing/test_packets.h"
 
 namespace ipsecgw {
 namespace {
+
+constexpr std::uint16_t mss_for_1280_bytes = 1178;
 
 struct PathMtuProberTest : testing::TestWithParam<DataPaths>, NodeCluster {
   PathMtuProberTest() : NodeCluster(GetParam()) {
@@ -99,7 +102,6 @@ TEST_P(PathMtuProberTest, LargePacketsWithoutDfStartARound) {
 }
 
 TEST_P(PathMtuProberTest, EveryTcpConnectionFitsASmallPathAlsoAfterAMove) {
-  constexpr std::uint16_t mss_for_1280_bytes = 1178;
   EXPECT_EQ(send_inbound_syn(), mss_for_1280_bytes);
   run_scans(2, /*path_mtu=*/1400, /*packet_size=*/100);
   EXPECT_EQ(send_inbound_syn(), 1338 - 40);
@@ -110,9 +112,30 @@ TEST_P(PathMtuProberTest, EveryTcpConnectionFitsASmallPathAlsoAfterAMove) {
 }
 
 TEST_P(PathMtuProberTest, MssIsTheDefaultOnceARoundHasEndedWithoutAReply) {
-  send_inbound_syn();
-  run_scans(3, /*path_mtu=*/0, /*packet_size=*/100);
+  for (int count = 0; count < 3; ++count) {
+    send_inbound_syn();
+    run_scans(1, /*path_mtu=*/0, /*packet_size=*/100);
+  }
   EXPECT_EQ(send_inbound_syn(), default_tunnel_mtu - 40);
+}
+
+TEST_P(PathMtuProberTest, RoundDuringAnOutageOfTheLinkIsNoResult) {
+  send_inbound_syn();
+  run_scans(5, /*path_mtu=*/0, /*packet_size=*/100);
+  EXPECT_EQ(send_inbound_syn(), mss_for_1280_bytes);
+}
+
+TEST_P(PathMtuProberTest, ResultDoesNotApplyToTheDevicesNextAddress) {
+  run_scans(2, ethernet_mtu);
+  ASSERT_EQ(send_inbound_syn(), default_tunnel_mtu - 40);
+  run_scans(1, ethernet_mtu);
+
+  proto::SaSet& sa_set = *command.mutable_sa_set();
+  sa_set.set_version(sa_set.version() + 1);
+  *sa_set.mutable_child_sas(0)->mutable_peer() = to_proto(make_endpoint("192.0.2.77:4500"));
+  place_tunnel(get_worker(0));
+
+  EXPECT_EQ(send_inbound_syn(), mss_for_1280_bytes);
 }
 
 TEST_P(PathMtuProberTest, KnownIssueProbedLimitMovesWithItsTunnel) {

@@ -64,11 +64,12 @@ void TunnelReporter::scan_tunnel(HostedTunnel& tunnel) {
   }
   if (tunnel.is_acquiring()) return;
   keepalives_.scan_tunnel(tunnel);
-  mtu_prober_.scan_tunnel(tunnel);
+  const bool has_received = take_received_flags(tunnel);
+  mtu_prober_.scan_tunnel(tunnel, has_received);
   const bool has_peer_moved = std::ranges::any_of(
       tunnel.sas.get_children(), [](const auto& child) { return child.sa->has_peer_moved(); });
   const bool is_peer_silent =
-      tunnel.peer.finish_scan(tunnel.settings, !tunnel.sas.is_empty(), take_received_flags(tunnel));
+      tunnel.peer.finish_scan(tunnel.settings, !tunnel.sas.is_empty(), has_received);
   const bool has_sa_alert =
       has_peer_moved || std::ranges::any_of(tunnel.sas.get_children(), [&](const auto& child) {
         return child.sa->is_lost() || child.sa->is_expiring(tunnel.settings.child_lifetime_bytes);

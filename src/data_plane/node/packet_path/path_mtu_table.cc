@@ -43,7 +43,9 @@ std::size_t PathMtuTable::get_tcp_mtu(HostedTunnel& tunnel, const InstalledSa& s
   if (limit != default_tunnel_mtu && limit != TunnelMtus::unlimited) return mtu;
   // A connection keeps its MSS, and would stall for good if the probes then found a smaller path.
   constexpr std::size_t unprobed_path_mtu = 1280;
-  const std::size_t path_mtu = tunnel.mtu_probe.has_result ? ethernet_mtu : unprobed_path_mtu;
+  const bool is_probed =
+      tunnel.mtu_probe.has_result && tunnel.mtu_probe.device_address == sa.get_ike_peer().address;
+  const std::size_t path_mtu = is_probed ? ethernet_mtu : unprobed_path_mtu;
   return std::min({mtu, segmented_packet_size, get_inner_mtu(sa, path_mtu)});
 }
 
