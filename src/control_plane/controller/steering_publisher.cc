@@ -324,6 +324,9 @@ void SteeringPublisher::watch_tables() {
             get_routing_bgp_record(*tunnel, previous_session).routes_digest() !=
                 get_routing_bgp_record(*tunnel, &current->record).routes_digest()) {
           mark_pending(tunnel_changes_, index);
+        } else if (previous != nullptr && previous->is_unstored) {
+          // Only now has the change a revision. Another publisher may not have sent it earlier.
+          tunnel_changes_.revisions[index] = context_.state.get_revision();
         }
       }));
   watch_table(state.frontends, std::bind_front(&SteeringPublisher::handle_frontend_change, this));

@@ -375,6 +375,23 @@ TEST_F(FrontendControlTest, NewPublisherSendsOnlyTheChangesThatTheTableLacks) {
   EXPECT_EQ(received_tunnel_count_, 1001);
 }
 
+TEST_F(FrontendControlTest, NewPublisherSendsASessionChangeThatItHadBeforeTheStore) {
+  put_tunnel(1, 0);
+  ASSERT_TRUE(wait_for_table(100ms));
+  controllers_.erase(publisher_);
+  const Endpoint peer = make_endpoint("192.0.2.7:4500");
+  proto::SessionRecord session;
+  *session.mutable_peer() = to_proto(peer);
+
+  for (const auto& [id, controller] : controllers_) {
+    ASSERT_TRUE(controller->state.sessions.apply_unstored(TunnelIndex{1}, session));
+  }
+  put_record(tables_.sessions, TunnelIndex{1}, session);
+  loop_.run_for(3 * failure_timeout);
+
+  EXPECT_EQ(forwarder_.get_table().find_commitment(1).value().peer_address, peer.address);
+}
+
 TEST_F(FrontendControlTest, NewPublisherThatSkippedRevisionsRemovesATunnelThatItNeverSaw) {
   ASSERT_TRUE(wait_for_table(100ms));
   for (const auto& [id, controller] : controllers_) {
