@@ -23,6 +23,8 @@ An entry describes the code of its time, and the [manual](../README.md#documenta
 - [The data plane fails over by itself](self-failover.md)
 - [An owner chooses its witnesses](owner-chosen-witnesses.md)
 - [Zones and racks](zones.md)
+- [Reaching a seal quorum through any single cut](reaching-a-seal-quorum.md)
+- [Only one side of a partition continues an IKE SA](session-quorums.md)
 
 ## Membership and eviction
 
@@ -181,6 +183,7 @@ An entry describes the code of its time, and the [manual](../README.md#documenta
 
 ## Reviews
 
+- [The checks that had been loosened](loosened-checks-review.md)
 - [Which documented limits are faults](caveat-review.md)
 - [Review of the checks that changed after 0.2.0](check-review.md)
 - [Attempts to break the features of 0.5.0](breaking-0.5.0.md)

@@ -16,15 +16,25 @@ from harness.process import wait_until
 from harness.scapy_endpoints import ScapyPeer, open_loopback_socket
 from harness.store import kill_processes
 
+SIDECAR_ARGUMENTS = b"serve\0store"  # The member itself has become etcd.
 
-def find_pids(cluster: Cluster) -> set[int]:
-    """Return the processes whose command line names a file of cluster."""
+
+def find_pids(cluster: Cluster, arguments: bytes = b"") -> set[int]:
+    """Return the processes whose command line names a file of cluster, and has arguments."""
     pids = set()
     for path in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            if bytes(cluster.state_directory) + b"/" in (path / "cmdline").read_bytes():
+            command_line = (path / "cmdline").read_bytes()
+            if bytes(cluster.state_directory) + b"/" in command_line and arguments in command_line:
                 pids.add(int(path.name))
     return pids
+
+
+def check_processes_have_ended(cluster: Cluster) -> None:
+    """The kernel kills a sidecar when its store member exits, so it can end a moment later."""
+    sidecar_pids = find_pids(cluster, SIDECAR_ARGUMENTS)
+    assert find_pids(cluster) <= sidecar_pids
+    wait_until(lambda: not find_pids(cluster), "the sidecars have ended")
 
 
 def test_up_starts_every_role_and_down_leaves_no_process(new_cluster: Cluster) -> None:
@@ -32,7 +42,9 @@ def test_up_starts_every_role_and_down_leaves_no_process(new_cluster: Cluster) -
 
     role_counts = collections.Counter(process["role"] for process in processes)
     assert role_counts == {"store": 3, "controller": 3, "frontend": 2, "node": 6}
-    assert find_pids(new_cluster) == {process["pid"] for process in processes}
+    sidecar_pids = find_pids(new_cluster, SIDECAR_ARGUMENTS)
+    assert len(sidecar_pids) == 3
+    assert find_pids(new_cluster) - sidecar_pids == {process["pid"] for process in processes}
     assert list(new_cluster.get_node_states().values()) == ["active"] * 6
 
     for name in ("store-1", "controller-1", "node-1"):
@@ -40,7 +52,7 @@ def test_up_starts_every_role_and_down_leaves_no_process(new_cluster: Cluster) -
     new_cluster.signal_process("node-2", signal.SIGKILL)
     new_cluster.run_json("cluster down")
 
-    assert not find_pids(new_cluster)
+    check_processes_have_ended(new_cluster)
     assert not new_cluster.list_processes()
     assert "error" in new_cluster.run_expecting_error("tenant list")
 
@@ -126,7 +138,7 @@ def test_failed_start_reports_cause_and_leaves_no_process(tmp_path: Path) -> Non
 
     with manage_cluster(tmp_path / "cluster", ["env", f"PATH={tmp_path}"]) as cluster:
         assert "no space left on device" in cluster.run_expecting_error("cluster up")
-        assert not find_pids(cluster)
+        check_processes_have_ended(cluster)
 
 
 def test_up_refuses_address_that_is_not_local_or_in_use(tmp_path: Path) -> None:
@@ -138,7 +150,7 @@ def test_up_refuses_address_that_is_not_local_or_in_use(tmp_path: Path) -> None:
         for address in ("192.0.2.1", "127.0.0.2"):
             error = second_cluster.run_expecting_error("cluster up", gateway_address=address)
             assert f"(--gateway-address): cannot bind UDP {address}:500" in error
-        assert not find_pids(second_cluster)
+        check_processes_have_ended(second_cluster)
 
 
 @pytest.mark.parametrize("option, value", [

@@ -54,6 +54,8 @@ class Peer:
     and host is its leased address.
     """
 
+    _rekeyed_spis: frozenset[bytes] = frozenset()  # Outbound, of the children that it has replaced.
+
     def __init__(self, config: ike.InitiatorConfig, udp_socket: socket.socket,
                  tunnel: TunnelRecord, child_lifetime: float, ike_lifetime: float,
                  host: str = "", credential: Credential | None = None) -> None:
@@ -64,7 +66,6 @@ class Peer:
         self._tunnel = tunnel
         self._child_lifetime, self._ike_lifetime = child_lifetime, ike_lifetime
         self._children: list[SaRecord] = []  # Traffic uses the first.
-        self._rekeyed_spis: set[bytes] = set()  # Outbound, of the children that it has replaced.
         self._senders: dict[int, tuple[EspCipher, itertools.count[int]]] = {}
         self._closing_sa: IkeSa | None = None  # Until the gateway confirms its deletion.
         if credential:
@@ -189,7 +190,7 @@ class Peer:
                 return
             self._derive_child(nonce + response[PayloadType.NONCE], spi, response, False)
             self._children = [child for child in self._children if child is not old_child]
-            self._rekeyed_spis.add(old_child.sa.outbound_spi.to_bytes(4, "big"))
+            self._rekeyed_spis |= {old_child.sa.outbound_spi.to_bytes(4, "big")}
             self._ike_sa.queue_request(Exchange.INFORMATIONAL, encode_delete([old_spi]),
                                        record_deletion)
 

@@ -72,6 +72,24 @@ TEST_F(MlKemTest, EachGroupAndSizeCompletesHandshakesAndRekeysFromEitherEnd) {
   }
 }
 
+// RFC 7383, section 2.5.2, lets a retransmission have smaller fragments.
+TEST_F(MlKemTest, KnownIssueRetransmittedFragmentsShrink) {
+  constexpr std::size_t max_payload_size = 1200 - 32;  // After the IPv4, UDP and non-ESP headers.
+  start_handshake(gateway);
+  deliver_from(gateway);
+  deliver_from(peer);
+  ASSERT_EQ(get_next_exchange(gateway), ExchangeType::ike_intermediate);
+
+  for (int count = 0; count < 4; ++count) {
+    gateway.output_queue.clear();
+    advance_clocks(8s);
+    ASSERT_TRUE(gateway.run_due_timeout());
+  }
+
+  ASSERT_GT(gateway.output_queue.at(0).payload.size(), max_payload_size) << "the issue is fixed";
+  GTEST_SKIP() << "expected failure: no transmission passes a path of 1,200 bytes";
+}
+
 TEST_F(MlKemTest, SelectsAtMostOneAdditionalKeyExchangeOfAnyType) {
   constexpr Kem unknown{31};
   constexpr Kem kem = Kem::ml_kem_768;
