@@ -675,7 +675,7 @@ void print_omitted_ppks(const Json& tunnels) {
   for (const Json& tunnel : tunnels) {
     lines.push_back(fmt::format(
         "warning: the export omits the ppk of tunnel {}/{}, so a tunnel that is created from it "
-        "has none; `--secrets` includes it",
+        "gets a new one; `--secrets` includes it",
         tunnel.at("tenant").get<std::string>(), tunnel.at("name").get<std::string>()));
   }
   fmt::print(stderr, "{}", join_first_lines(lines));
