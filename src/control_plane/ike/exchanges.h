@@ -18,8 +18,8 @@ struct Response {
 
 // handshake.cc: IKE_SA_INIT and IKE_AUTH (section 1.2), and IKE_INTERMEDIATE between them.
 void start_sa_init(Transition& transition, const Path& ike_path, const Path& nat_t_path);
-// For a request that has timed out. Returns whether it was an IKE_SA_INIT that another offer
-// follows.
+// For a request that has timed out. Returns whether it was an IKE_SA_INIT after which the
+// handshake continues without ML-KEM.
 [[nodiscard]] bool replace_unanswered_sa_init(Transition& transition, IkeSa& sa);
 // The response is not authenticated, so the task stays pending unless the response is usable.
 void handle_sa_init_response(Transition& transition, IkeSa& sa, const Header& header,

@@ -358,7 +358,8 @@ bool replace_unanswered_sa_init(Transition& transition, IkeSa& sa) {
           std::min(kem_transmission_count, transition.policy.max_transmission_count)) {
     return false;
   }
-  restart_sa_init(transition, sa, SaInitOffer::whole_policy_again);
+  // A peer at its limit of half-open SAs ignores every new offer until the answered ones complete.
+  resume_classical_exchange(transition, sa, Path(sa.path));
   return true;
 }
 

@@ -94,6 +94,18 @@ TEST_F(KemOffersTest, PeerThatIgnoresAnUnacceptableOfferConnects) {
   EXPECT_TRUE(can_carry_traffic());
 }
 
+TEST_F(KemOffersTest, PeerAtItsLimitOfHalfOpenSasConnectsWithTheFirstOffer) {
+  peer.policy.ike.kems = {Kem::none};
+  filter_gateway_request = [this](const Payloads& /*request*/) {
+    return peer.half_open_sas.empty();
+  };
+
+  start_handshake(gateway);
+  run_for(10s);
+
+  EXPECT_TRUE(can_carry_traffic());
+}
+
 TEST_F(KemOffersTest, PeerWithoutMlKemCreatesOneIkeSaDespiteADuplicateRefusal) {
   peer.policy.ike.kems = {Kem::none};
   gateway.fails_over_before_each_message = true;
