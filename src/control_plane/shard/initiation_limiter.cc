@@ -15,7 +15,12 @@ IpPrefix get_destination_prefix(const IpAddress& address, bool is_proven) {
 std::shared_ptr<const InitiationLimiter::TokenRequest> InitiationLimiter::request_token(
     const IpAddress& address, bool is_proven, const std::string& tenant, Task on_grant) {
   if (!timer_.is_pending()) timer_.start_periodic(token_interval, [this] { serve_destinations(); });
-  Destination& destination = destinations_[get_destination_prefix(address, is_proven)];
+  // All tunnels of a device reconnect at once, and strongSwan ignores a source that has five
+  // half-open SAs. A success refunds its token, so their handshakes follow each other.
+  const RateLimiter bucket(token_interval, is_proven ? 1 : burst_size);
+  Destination& destination =
+      destinations_.try_emplace(get_destination_prefix(address, is_proven), Destination{bucket})
+          .first->second;
   const bool is_granted =
       destination.requests_by_tenant.empty() && destination.bucket.take_tokens(loop_.get_time());
   auto request =

@@ -80,6 +80,19 @@ TEST_F(TunnelReconnectionTest, SilentDevicesDelayNoOtherAddressOfTheirNetwork) {
   EXPECT_EQ(std::set(sent_paths.begin(), sent_paths.end()).size(), tunnel_count);
 }
 
+TEST_F(TunnelReconnectionTest, TunnelsOfOneDeviceStartTheirHandshakesInTurn) {
+  proto::ReconnectionRecord record;
+  *record.mutable_peer() = to_proto(Endpoint::parse("203.0.113.7:500").value());
+  for (TunnelIndex index = 1; index <= 8; ++index) {
+    create_tunnel(index);
+    put_record(state.reconnections, index, record);
+  }
+
+  loop.run_for(1400ms);
+
+  EXPECT_EQ(sent_paths.size(), 1);
+}
+
 TEST_F(TunnelReconnectionTest, EndsWhenTheDeviceConnectsByItself) {
   create_waiting_tunnel("203.0.113.7:40123");
 
