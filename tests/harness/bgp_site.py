@@ -117,7 +117,7 @@ class BgpRouter:
     def list_installed_prefixes(self) -> set[str]:
         """Return the prefixes that the daemon has learned and put into the kernel."""
         return {route["dst"] for family in ("-4", "-6") for route in json.loads(self._run_command(
-            f"ip {family} -json route show protocol {self.daemon.route_protocol}"))}
+            f"ip {family} -json route show type unicast protocol {self.daemon.route_protocol}"))}
 
     def wait_for_equal_routes(self, other_prefixes: frozenset[str] = frozenset()) -> None:
         """other_prefixes are those that the router must learn besides the network's."""
