@@ -187,6 +187,23 @@ def test_office_reaches_one_within_the_selectors_through_the_vtep(
     assert wait_until(probe_outcome, "the packet is delivered or dropped") == "delivered"
 
 
+def test_unleased_pool_address_reaches_no_office(network: BgpNetwork,
+                                                 resources: contextlib.ExitStack) -> None:
+    pool = get_site_prefix(200)
+    router = BgpRouter(network, resources, "dc")
+    router.announce_prefix(SITE_PREFIX)
+    router.start_daemon(BIRD)
+    router.wait_for_paths(pool)
+
+    network.cluster.run_json(f"endpoint create {network.path}", address_pool=pool,
+                             committed_rate="1mbit")
+
+    wait_until(lambda: not router.probe_outbound_path(pool), f"no packet to {pool} arrives")
+    router.wait_for_paths(get_site_prefix(1))
+    network.cluster.run_json(f"endpoint delete {network.path}")
+    router.wait_for_paths(pool)
+
+
 @pytest.mark.one_data_path
 def test_radius_server_in_a_bgp_office_learns_the_service_address(
         site: NamespaceSite, resources: contextlib.ExitStack) -> None:

@@ -50,7 +50,11 @@ int append_network(const ClusterState& state, const std::string& group, Vni vni,
   proto::NetworkRecord& network =
       is_in_group ? *update.add_networks() : *update.add_other_group_networks();
   network = stored->record;
-  if (!is_in_group) network.clear_routes();
+  if (!is_in_group) {
+    network.clear_routes();
+  } else if (const proto::RemoteEndpointRecord* endpoint = state.endpoints.find_record(vni)) {
+    *network.mutable_address_pools() = endpoint->address_pools();
+  }
   const proto::TenantRecord* tenant = state.tenants.find_record(network.tenant());
   proto::NetworkOrigin& origin = (*update.mutable_network_origins())[vni];
   origin.set_tenant_uid(tenant == nullptr ? 0 : tenant->uid());
@@ -296,6 +300,7 @@ void SteeringPublisher::watch_tables() {
           mark_tenant_tunnels(current->record.tenant());
         }
       }));
+  watch_table(state.endpoints, [this](Vni vni) { mark_pending(network_changes_, vni); });
   // The scheduler waits for a table of at least this record's revision.
   table_subscriptions_.push_back(
       state.retired_vnis.add_listener([this](Vni vni, const auto*, const auto* current) {
