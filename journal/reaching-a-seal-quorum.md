@@ -48,3 +48,16 @@ Two failures came from the first version of the enumeration itself:
 
 The first rule against a retreat forbade any set that survives less than a failure domain. In a pool of three domains, that kept an owner from moving to three nodes of the remaining one, which any claimant reaches.
 `ControlOutageTest.OwnerLeavesADeadDomainQuicklyAndReturnsToIt` showed it. The rule now asks only whether a seal quorum stays outside the owner's domain.
+
+## Results
+
+All 2,143 cases pass, and the longest outage is at most 2.9 s of virtual time, including 0.2 s of sampling error.
+The independent tests' scripts ran three times each on real processes, on four cores of a busy machine. No tunnel got a new child SA in a cut.
+
+| Fault | Outage in the tests' reports | Outage now | Trials |
+|---|---|---|---|
+| Two domains are separated | 10.0 to 10.6 s | 0.9 to 1.3 s | 15 |
+| Two sites are separated | 9.9 to 10.7 s | 0.95 to 1.75 s | 9 |
+| Two of three sites are separated | Up to 3.2 s | 0.65 to 1.62 s | 39 |
+| A node of two domains dies without the store | No failover | 0.35 to 0.5 s | 3 |
+| The same with a slow store | 7.8 s | 0.3 s | 3 |
