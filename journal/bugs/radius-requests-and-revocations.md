@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| The revoked user `alice` signed in as `alice@example.com`, because the server strips its realm | The revocation compared whole names, while local sign-ins also try the name without its realm | One lookup serves the sign-in and the ending of sessions: the whole name, or else the name without its realm | `RevokedUserBlocksTheRadiusUserWithAnyRealm` |
+| The revoked user `alice` signed in as `alice@example.com`, because the server strips its realm | The revocation compared whole names, while local sign-ins also try the name without its realm | One lookup serves the sign-in and the ending of sessions: a revocation of the whole name or of the name without its realm blocks it | `RevokedUserBlocksTheRadiusUserWithAnyRealm` |
 | A Disconnect-Request was acknowledged, and the session went on | Within 30 s it equalled an earlier one, and the cache of responses ignored the source port | The source is part of the key, as in RFC 5176, section 2.3 | `EqualDisconnectFromAnotherPortIsANewRequest` |
 | After a controller's restart while the server was down, 4 of 9 sessions never got a Stop | Only the shard's holder sent a request. The restarted controller got its shards back without the requests, and the others dropped their copies after a minute | Once the holder has changed, every controller that has the request sends it, for the whole 5 minutes | `UnansweredStopOutlivesALateRestartOfItsSender` |
 

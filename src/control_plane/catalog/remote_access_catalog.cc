@@ -209,8 +209,7 @@ Expected<RemoteAccessCatalog::Access> RemoteAccessCatalog::find_radius_access(
                       "the endpoint was replaced or lost its radius_servers during the sign-in");
   }
   const QualifiedName name{request.tenant(), request.session().user()};
-  if (const User* namesake = find_local_namesake(name);
-      namesake != nullptr && namesake->record.is_revoked()) {
+  if (const User* namesake = find_revoked_namesake(name)) {
     return make_field_error(ErrorCode::failed_precondition, is_revoked_field,
                             "user '{}' is revoked", namesake->record.name());
   }
@@ -227,11 +226,14 @@ Expected<RemoteAccessCatalog::Access> RemoteAccessCatalog::find_radius_access(
 }
 
 // A server may strip any realm, so a name with a realm can stand for the user without it.
-const RemoteAccessCatalog::User* RemoteAccessCatalog::find_local_namesake(
+const RemoteAccessCatalog::User* RemoteAccessCatalog::find_revoked_namesake(
     const QualifiedName& radius_user) const {
   const auto& [tenant, name] = radius_user;
-  return find_user(radius_user)
-      .value_or(find_user({tenant, name.substr(0, name.rfind('@'))}).value_or(nullptr));
+  for (const std::string& local_name : {name, name.substr(0, name.rfind('@'))}) {
+    const auto user = find_user({tenant, local_name});
+    if (user && (*user)->record.is_revoked()) return *user;
+  }
+  return nullptr;
 }
 
 const RemoteAccessCatalog::Sessions& RemoteAccessCatalog::get_radius_sessions(
@@ -403,8 +405,7 @@ Expected<Change> RemoteAccessCatalog::store_user(const proto::UserRecord& user) 
       sessions.insert(entry->second.begin(), entry->second.end());
     }
     close_sessions(user.tenant(), sessions, [&](const proto::TunnelRecord& session) {
-      const User* namesake = find_local_namesake({user.tenant(), session.remote_session().user()});
-      return namesake != nullptr && namesake->record.name() == user.name();
+      return find_revoked_namesake({user.tenant(), session.remote_session().user()}) != nullptr;
     });
   }
   Change change;

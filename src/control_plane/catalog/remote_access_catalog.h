@@ -87,8 +87,8 @@ class RemoteAccessCatalog {
   [[nodiscard]] Expected<void> select_service_address(proto::RemoteEndpointRecord& endpoint) const;
   [[nodiscard]] Expected<Access> find_radius_access(
       const proto::OpenSessionRequest& request, const proto::RemoteEndpointRecord& endpoint) const;
-  // Returns null if the tenant has no such user.
-  [[nodiscard]] const User* find_local_namesake(const QualifiedName& radius_user) const;
+  // Returns null unless a revoked local user blocks radius_user.
+  [[nodiscard]] const User* find_revoked_namesake(const QualifiedName& radius_user) const;
   [[nodiscard]] const Sessions& get_radius_sessions(const QualifiedName& user) const;
   [[nodiscard]] Expected<Change> store_user(const proto::UserRecord& user);
   using SessionFilter = std::function<bool(const proto::TunnelRecord&)>;

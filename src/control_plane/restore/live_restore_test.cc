@@ -558,6 +558,19 @@ TEST_F(RadiusRestoreTest, RestoresTheServiceAddress) {
   EXPECT_EQ(to_ip_address(get_endpoint().service_address()).to_string(), "10.9.1.0");
 }
 
+TEST_F(RadiusRestoreTest, RoutesThatReplacedAGroupsRestrictionStay) {
+  take_backup();
+  update_endpoint({"routes", "group_routes"}, [](proto::RemoteEndpointRecord& endpoint) {
+    *endpoint.add_routes() = endpoint.group_routes(0).prefix();
+    endpoint.clear_group_routes();
+  });
+
+  EXPECT_EQ(restore(), "0");
+  EXPECT_EQ(get_endpoint().routes_size(), 1);
+  EXPECT_EQ(restore(all), "1");
+  EXPECT_EQ(get_endpoint().routes_size(), 0);
+}
+
 TEST_F(RadiusRestoreTest, UserInALaterGroupGainsNoAccess) {
   create_user("ada", "laptop.example");
   update_user({"groups"}, [](proto::UserRecord& user) { user.add_groups("external"); });

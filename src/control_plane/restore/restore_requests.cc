@@ -394,6 +394,11 @@ class RequestPlanner {
     if (stored == nullptr) {
       revived_names_.push_back(fmt::format("endpoint '{}'", format_key(get_name(endpoint))));
     } else if (!revives_all()) {
+      // Groups and routes are one policy. A mix of two states can permit more than either.
+      const auto uses_groups = [](const proto::RemoteEndpointRecord& record) {
+        return record.requires_group() || !record.group_routes().empty();
+      };
+      if (uses_groups(endpoint) || uses_groups(*stored)) copy_fields(*stored, {"routes"}, endpoint);
       copy_fields(*stored,
                   {"radius_servers", "encrypted_radius_secret", "service_address", "group_routes",
                    "requires_group"},
