@@ -34,6 +34,17 @@ The simulator found two more faults once the side with the store waited.
   A proposal that was made before the controller knew that owner's version is then made again above it.
 - A worker that had started a lineage held the record without its child SAs. When the surviving lineage moved to that worker, the record's name was the same, so it kept the empty set. The tunnel showed `up` and carried nothing.
 
+## Which nodes count
+
+At first the commit quorum counted the active nodes, and the recovery quorum the expected ones. After an eviction [both could hold](bugs/evicted-nodes-gave-both-sides-a-quorum.md).
+
+| Option | Verdict |
+|---|---|
+| Both count the active nodes | A side without the store marks nodes as failed on its own, so the other side cannot know its count. And a minority with the store would get a quorum by evicting the rest |
+| Both count the expected nodes | Chosen. Only joins, drains and `cluster forget` change them, and only through the store |
+
+Only the second was built. The side without the store may have missed the latest changes, or seen them. So a controller keeps each set of expected nodes until it has heard a recovery quorum after that set's end, and a recovery needs half of every set that it keeps.
+
 ## Results
 
 | | Before | After |
@@ -41,13 +52,13 @@ The simulator found two more faults once the side with the store waited.
 | Simulated splits with two messages under one ID, or a dead tunnel | 18 of 40 | 0 of 500 |
 | Splits of 13 real processes that left a tunnel dead | 2 of 7 | 0 of 16 |
 
-`models/session_quorum.pml` has 8,005 states, and each of its five mutants sends a message ID twice.
+`models/session_quorum.pml` has 59,751 states, and each of its seven mutants sends a message ID twice.
 
 ## Cost
 
 - Without the store, an IKE message waits for the next heartbeats: up to 0.1 s, or one status interval of the nodes if most controllers are down. A recovery waits as long.
 - A tunnel that has lost its counters waits while there is no recovery quorum, until members return or are forgotten, or its device starts a handshake.
-- Without the store, most controllers and most nodes, the remaining tunnels forward but are not rekeyed.
+- Without the store, most controllers and half of the expected nodes, the remaining tunnels forward but are not rekeyed. That includes nodes which were lost earlier and not forgotten.
 
 ## If the histories differ anyway
 
@@ -56,6 +67,7 @@ It now answers each check with that request. A device that was only unreachable 
 
 ## What remains
 
-- The two sides count different nodes if many have failed in a store outage and return on the other side. A controller that starts during a partition also counts the nodes that have joined since.
+- A controller that starts during a partition knows only the current expected nodes, so it counts the joins and drains since the cut. `cluster forget` of a node that still runs removes its vote too.
+- The quorums exclude each other if the sides share no member. A controller or node that both sides hear counts for both.
 - A deleted tunnel does not wait, so that its device gets the DELETE at once. Its last messages can repeat an ID.
 - A side that is cut off cannot learn of a revocation, and forwards until the repair. It sees the same as in a store outage, in which it must forward.

@@ -7,6 +7,9 @@
  * side cannot tell that from a loss of the ledger, and would recover from its own newest record.
  * After the repair, the controllers exchange their records.
  *
+ * Before the partition, any nodes of the side with the store may have been evicted, and still run.
+ * During it, that side may drain the other side's nodes, which that side does not learn.
+ *
  * Assertion: no message ID is sent twice. Each MUTANT_* removes one rule, and must violate it.
  */
 #define CONTROLLER_COUNT 4
@@ -17,6 +20,7 @@
 #define WITHOUT_STORE 1
 
 byte controller_count[2], node_count[2], frontend_count[2], ledger_side;
+byte evicted_count, drained_count;
 byte next_id[2];     /* Of each side's newest record. */
 bool has_lineage[2]; /* It has an owner that commits. */
 bool has_held_message[2];
@@ -33,12 +37,23 @@ bool is_repaired, has_exchanged_records;
 #define IS_SETTLED (!is_repaired || has_exchanged_records)
 #endif
 
+#ifdef MUTANT_COMMIT_WITHOUT_EVICTED_NODES
+#define COMMIT_VOTER_COUNT (NODE_COUNT - evicted_count)
+#else
+#define COMMIT_VOTER_COUNT NODE_COUNT
+#endif
+#ifdef MUTANT_RECOVERY_WITHOUT_DRAINED_NODES
+#define RECOVERY_VOTER_COUNT (NODE_COUNT - drained_count)
+#else
+#define RECOVERY_VOTER_COUNT NODE_COUNT
+#endif
+
 #ifdef MUTANT_NO_COMMIT_QUORUM
 #define HAS_COMMIT_QUORUM(s) true
 #else
 #define HAS_COMMIT_QUORUM(s)               \
   (IS_SETTLED && HEARD_FRONTENDS(s) > 0 && \
-   (2 * HEARD_CONTROLLERS(s) > CONTROLLER_COUNT || 2 * HEARD_NODES(s) > NODE_COUNT))
+   (2 * HEARD_CONTROLLERS(s) > CONTROLLER_COUNT || 2 * HEARD_NODES(s) > COMMIT_VOTER_COUNT))
 #endif
 
 #ifdef MUTANT_RECOVERY_WITHOUT_STORE
@@ -49,7 +64,7 @@ bool is_repaired, has_exchanged_records;
 #ifdef MUTANT_RECOVERY_WITHOUT_NODES
 #define HAS_HALF_OF_NODES(s) true
 #else
-#define HAS_HALF_OF_NODES(s) (2 * HEARD_NODES(s) >= NODE_COUNT)
+#define HAS_HALF_OF_NODES(s) (2 * HEARD_NODES(s) >= RECOVERY_VOTER_COUNT)
 #endif
 #ifdef MUTANT_RECOVERY_WITHOUT_CONTROLLERS
 #define HAS_HALF_OF_CONTROLLERS(s) true
@@ -86,6 +101,8 @@ init {
   select(count : 0 .. NODE_COUNT);
   node_count[WITH_STORE] = count;
   node_count[WITHOUT_STORE] = NODE_COUNT - count;
+  select(evicted_count : 0 .. node_count[WITH_STORE]);
+  select(drained_count : 0 .. node_count[WITHOUT_STORE]);
   select(count : 0 .. FRONTEND_COUNT);
   frontend_count[WITH_STORE] = count;
   frontend_count[WITHOUT_STORE] = FRONTEND_COUNT - count;

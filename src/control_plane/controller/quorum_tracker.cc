@@ -52,7 +52,9 @@ void QuorumTracker::record_controller_contact(const IncarnationId& controller) {
 }
 
 void QuorumTracker::record_node_contact(const std::string& name) {
-  record_member_contact(context_.state.expected_nodes, name, context_.loop.get_time(), node_times_);
+  if (node_times_.contains(name) || context_.state.expected_nodes.find_entry(name) != nullptr) {
+    node_times_[name] = context_.loop.get_time();
+  }
 }
 
 void QuorumTracker::record_frontend_contact(const std::string& name) {
@@ -62,6 +64,7 @@ void QuorumTracker::record_frontend_contact(const std::string& name) {
 
 void QuorumTracker::update_quorum_times(TimePoint store_time) {
   if (controller_count_ <= 1) return;  // No other controller can continue a session.
+  update_voter_sets();
   std::vector<TimePoint> controllers = list_controller_times();
   TimePoint all_controllers_time = advance_contact(
       all_controllers_, find_quorum_time(controllers, controller_count_), record_exchange_time);
@@ -69,7 +72,7 @@ void QuorumTracker::update_quorum_times(TimePoint store_time) {
   if (context_.is_mirror_outdated()) all_controllers_time = TimePoint::min();
 
   std::vector<TimePoint> frontends = list_frontend_times();
-  std::vector<TimePoint> nodes = list_active_node_times();
+  std::vector<TimePoint> nodes = list_node_times(voter_sets_.back());
   const TimePoint majority_time = std::max(find_quorum_time(controllers, controller_count_ / 2 + 1),
                                            find_quorum_time(nodes, nodes.size() / 2 + 1));
   const TimePoint commit_time =
@@ -77,17 +80,45 @@ void QuorumTracker::update_quorum_times(TimePoint store_time) {
                       reconnection_timeout_);
   context_.commit_quorum_time = std::max(all_controllers_time, commit_time);
 
-  nodes = list_voting_node_times();
-  const TimePoint half_time = std::min(find_quorum_time(controllers, (controller_count_ + 1) / 2),
-                                       find_quorum_time(nodes, (nodes.size() + 1) / 2));
-  const TimePoint member_time = std::max({half_time, find_quorum_time(nodes, nodes.size()),
-                                          find_quorum_time(frontends, frontends.size())});
+  const TimePoint member_time =
+      std::max(find_node_recovery_time(find_quorum_time(controllers, (controller_count_ + 1) / 2)),
+               find_quorum_time(frontends, frontends.size()));
   const TimePoint recovery_time =
       std::min(store_time, advance_contact(recovery_members_, member_time, reconnection_timeout_));
   context_.recovery_quorum_time = std::max(all_controllers_time, recovery_time);
-  if (context_.recovery_quorum_time > context_.loop.get_time() - interruption_timeout_) {
-    voter_revision_ = context_.state.get_revision();
+}
+
+void QuorumTracker::update_voter_sets() {
+  const ClusterState& state = context_.state;
+  std::erase_if(voter_sets_, [this](const VoterSet& voters) {
+    return voters.end_time < context_.recovery_quorum_time && voters.end_time != TimePoint::max();
+  });
+  const auto& expected_nodes = state.expected_nodes.get_entries();
+  if (!std::ranges::equal(voter_sets_.back().node_names, expected_nodes, {}, {},
+                          [](const auto& entry) -> const std::string& { return entry.first; })) {
+    voter_sets_.back().end_time = context_.loop.get_time();
+    VoterSet& voters = voter_sets_.emplace_back();
+    for (const auto& [name, entry] : expected_nodes) voters.node_names.push_back(name);
   }
+  // A drained node may still run on the other side, unlike a forgotten one.
+  const auto is_forgotten = [&](const std::string& name) {
+    return state.expected_nodes.find_entry(name) == nullptr && !state.is_node_draining(name);
+  };
+  for (VoterSet& voters : voter_sets_) std::erase_if(voters.node_names, is_forgotten);
+  absl::erase_if(node_times_, [&](const auto& entry) { return is_forgotten(entry.first); });
+}
+
+TimePoint QuorumTracker::find_node_recovery_time(TimePoint half_controllers_time) const {
+  if (voter_sets_.back().node_names.empty()) return TimePoint::min();
+  TimePoint time = TimePoint::max();
+  for (const VoterSet& voters : voter_sets_) {
+    if (voters.node_names.empty()) continue;  // No side has a majority of it.
+    std::vector<TimePoint> nodes = list_node_times(voters);
+    const TimePoint half_time =
+        std::min(half_controllers_time, find_quorum_time(nodes, (nodes.size() + 1) / 2));
+    time = std::min(time, std::max(half_time, find_quorum_time(nodes, nodes.size())));
+  }
+  return time;
 }
 
 TimePoint QuorumTracker::advance_contact(Contact& contact, TimePoint time, Duration delay) const {
@@ -107,23 +138,11 @@ std::vector<TimePoint> QuorumTracker::list_controller_times() const {
   return times;
 }
 
-std::vector<TimePoint> QuorumTracker::list_active_node_times() const {
+std::vector<TimePoint> QuorumTracker::list_node_times(const VoterSet& voters) const {
   std::vector<TimePoint> times;
-  for (const auto& [owner, entry] : context_.state.nodes.get_entries()) {
-    const std::string& name = entry.record.node().name();
-    if (entry.record.state() == proto::OWNER_STATE_ACTIVE &&
-        context_.state.expected_nodes.find_entry(name) != nullptr) {
-      times.push_back(get_member_time(node_times_, name));
-    }
-  }
-  return times;
-}
-
-std::vector<TimePoint> QuorumTracker::list_voting_node_times() const {
-  std::vector<TimePoint> times;
-  for (const auto& [name, entry] : context_.state.expected_nodes.get_entries()) {
-    if (entry.create_revision <= voter_revision_)
-      times.push_back(get_member_time(node_times_, name));
+  times.reserve(voters.node_names.size());
+  for (const std::string& name : voters.node_names) {
+    times.push_back(get_member_time(node_times_, name));
   }
   return times;
 }

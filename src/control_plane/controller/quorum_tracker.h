@@ -2,8 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <limits>
 #include <map>
+#include <vector>
 
 #include "control_plane/store/controller_context.h"
 
@@ -15,11 +15,13 @@ namespace ipsecgw {
 //
 // All controllers are both. Otherwise:
 //
-//   commit quorum:    a front end, and most controllers or most active nodes
+//   commit quorum:    a front end, and most controllers or most nodes
 //   recovery quorum:  the store, and all nodes, or all front ends, or at least half of the
 //                     controllers with at least half of the nodes
 //
-// The nodes and front ends are the expected ones, so an evicted one counts until it is forgotten.
+// Both quorums count the expected nodes and front ends, so an evicted one counts until it is
+// forgotten. The other side may have missed joins and drains, so a recovery quorum must hold for
+// each set of expected nodes that it may have.
 class QuorumTracker {
  public:
   // Controllers that have reconnected exchange their unstored records within this time.
@@ -43,11 +45,18 @@ class QuorumTracker {
     TimePoint delay_end_time = TimePoint::min();
   };
 
+  struct VoterSet {
+    std::vector<std::string> node_names;
+    TimePoint end_time = TimePoint::max();  // When the mirror's expected nodes changed.
+  };
+
+  void update_voter_sets();
   // Returns time, or TimePoint::min() until delay has passed since the last interruption.
   [[nodiscard]] TimePoint advance_contact(Contact& contact, TimePoint time, Duration delay) const;
   [[nodiscard]] std::vector<TimePoint> list_controller_times() const;
-  [[nodiscard]] std::vector<TimePoint> list_active_node_times() const;
-  [[nodiscard]] std::vector<TimePoint> list_voting_node_times() const;
+  [[nodiscard]] std::vector<TimePoint> list_node_times(const VoterSet& voters) const;
+  // half_controllers_time is the latest time since which half of the controllers were heard.
+  [[nodiscard]] TimePoint find_node_recovery_time(TimePoint half_controllers_time) const;
   [[nodiscard]] std::vector<TimePoint> list_frontend_times() const;
 
   ControllerContext& context_;
@@ -57,8 +66,9 @@ class QuorumTracker {
   std::map<IncarnationId, TimePoint> controller_times_;
   absl::flat_hash_map<std::string, TimePoint> node_times_;
   absl::flat_hash_map<std::string, TimePoint> frontend_times_;
-  // Nodes that are first expected after it do not vote, so a side cannot add its own quorum.
-  Revision voter_revision_ = std::numeric_limits<Revision>::max();
+  // The last is current. An earlier one remains until a recovery quorum is heard after its
+  // end_time, so a side cannot get a quorum by adding or draining nodes.
+  std::vector<VoterSet> voter_sets_{1};
   Contact all_controllers_;
   Contact commit_members_;
   Contact recovery_members_;

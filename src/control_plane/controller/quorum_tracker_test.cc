@@ -40,6 +40,32 @@ class QuorumTrackerTest : public testing::Test {
     store_.apply_transaction({.writes = transaction.writes});
   }
 
+  void evict_node(std::uint64_t index) {
+    const OwnerId owner{1, index + 1};
+    proto::NodeRecord node = *controller_.state.nodes.find_record(owner);
+    node.set_state(proto::OWNER_STATE_FAILED);
+    Transaction transaction;
+    controller_.state.nodes.add_put(transaction, owner, node);
+    store_.apply_transaction({.writes = transaction.writes});
+  }
+
+  void drain_node(std::uint64_t index) {
+    proto::NodeSettingsRecord settings;
+    settings.set_is_draining(true);
+    Transaction transaction;
+    controller_.state.node_settings.add_put(transaction, std::to_string(index), settings);
+    controller_.state.expected_nodes.add_delete(transaction, std::to_string(index));
+    store_.apply_transaction({.writes = transaction.writes});
+  }
+
+  // As `cluster forget` after an undrain.
+  void forget_node(std::uint64_t index) {
+    Transaction transaction;
+    controller_.state.node_settings.add_delete(transaction, std::to_string(index));
+    controller_.state.expected_nodes.add_delete(transaction, std::to_string(index));
+    store_.apply_transaction({.writes = transaction.writes});
+  }
+
   void run_on_side(const Side& side, Duration duration) {
     start_time_ = loop_.get_time();
     while (loop_.get_time() < start_time_ + duration) {
@@ -84,6 +110,58 @@ TEST_F(QuorumTrackerTest, SideWithTheStoreRecoversOnlyIfTheOtherCannotCommit) {
       EXPECT_FALSE(has_recovery_quorum());
     }
   }
+}
+
+TEST_F(QuorumTrackerTest, EvictedNodesCountInBothQuorums) {
+  for (std::uint64_t index = 4; index >= 1; --index) {
+    evict_node(index);
+    for (std::uint64_t node_count = 1; node_count <= 4; ++node_count) {
+      run_on_side({1, node_count, 5 - node_count, /*has_store=*/true}, 6s);
+      const bool may_recover = has_recovery_quorum();
+      run_on_side({0, 0, node_count, /*has_store=*/false}, 6s);
+
+      EXPECT_NE(may_recover, has_commit_quorum()) << index << " and " << node_count;
+    }
+  }
+}
+
+TEST_F(QuorumTrackerTest, NodesThatAreDrainedDuringAPartitionVoteUntilTheyAreForgotten) {
+  const Side minority{1, 3, 2, /*has_store=*/true};
+  run_on_side(minority, 100ms);
+  drain_node(0);
+  run_on_side(minority, 10s);
+  EXPECT_FALSE(has_recovery_quorum());
+
+  forget_node(0);
+  run_on_side(minority, 10s);
+  EXPECT_TRUE(has_recovery_quorum());
+}
+
+// The other side has seen the drains, and has two of the three remaining nodes.
+TEST_F(QuorumTrackerTest, RecoveryAfterADrainNeedsHalfOfTheRemainingNodesToo) {
+  drain_node(0);
+  drain_node(1);
+
+  run_on_side({1, 0, 3, /*has_store=*/true}, 10s);
+
+  EXPECT_FALSE(has_recovery_quorum());
+}
+
+TEST_F(QuorumTrackerTest, DrainedNodesStopVotingOnceAQuorumIsHeard) {
+  for (std::uint64_t index = 0; index < 3; ++index) drain_node(index);
+  run_on_side({1, 0, 5, /*has_store=*/true}, 1s);
+
+  run_on_side({1, 4, 1, /*has_store=*/true}, 1s);
+
+  EXPECT_TRUE(has_recovery_quorum());
+}
+
+TEST_F(QuorumTrackerTest, NodeThatJoinsRightAfterAPartitionDoesNotVote) {
+  add_node(5);
+
+  run_on_side({1, 3, 3, /*has_store=*/true}, 10s);
+
+  EXPECT_FALSE(has_recovery_quorum());
 }
 
 TEST_F(QuorumTrackerTest, AllControllersNeedNoNodeAndNoStore) {
