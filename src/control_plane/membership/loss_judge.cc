@@ -18,15 +18,38 @@ bool is_live_owner(const ClusterState& state, const OwnerId& owner) {
 }
 
 // Returns a loss ratio that more than half of the links of a front end reach.
-float find_common_loss(const proto::FrontendStatus& status, std::size_t node_count,
-                       bool needs_verdict) {
+float find_common_loss(const proto::FrontendStatus& status, std::size_t node_count) {
   std::vector<float> ratios;
-  for (const proto::LinkLoss& link : status.link_losses()) {
-    if (link.is_lossy() || !needs_verdict) ratios.push_back(link.loss_ratio());
-  }
+  for (const proto::LinkLoss& link : status.link_losses()) ratios.push_back(link.loss_ratio());
   if (ratios.size() <= node_count / 2) return 0;
   std::ranges::sort(ratios, std::greater());
   return ratios[node_count / 2];
+}
+
+// Counts the lossy links in status that lose much more than the sibling's link to the same node.
+// Loss that both measure is the node's, and so no evidence against either front end.
+std::size_t count_worse_links(const proto::FrontendStatus& status,
+                              const proto::FrontendStatus& sibling_status) {
+  std::map<OwnerId, float> sibling_ratios;
+  for (const proto::LinkLoss& link : sibling_status.link_losses()) {
+    sibling_ratios[to_owner_id(link.owner())] = link.loss_ratio();
+  }
+  return std::ranges::count_if(status.link_losses(), [&](const proto::LinkLoss& link) {
+    return link.is_lossy() &&
+           is_much_higher(link.loss_ratio(), sibling_ratios[to_owner_id(link.owner())]);
+  });
+}
+
+// Whether most links in status are much worse than those of one member of the same group.
+bool has_better_sibling(const ClusterState& state, const MemberReports& reports,
+                        const proto::FrontendStatus& status, std::size_t node_count) {
+  if (find_common_loss(status, node_count) == 0) return false;
+  return std::ranges::any_of(reports.frontends.get_reports(), [&](const auto& entry) {
+    const auto& [sibling, report] = entry;
+    return reports.frontends.is_recent(report) && state.frontends.find_entry(sibling) != nullptr &&
+           report.status.frontend().group().name() == status.frontend().group().name() &&
+           count_worse_links(status, report.status) > node_count / 2;
+  });
 }
 
 }  // namespace
@@ -57,23 +80,11 @@ std::set<std::string> LossJudge::list_lossy_nodes() const {
 }
 
 void LossJudge::judge_frontends(std::size_t node_count) {
-  std::map<std::string_view, float> min_member_losses;  // By group.
-  for (const auto& [frontend, report] : reports_.frontends.get_reports()) {
-    if (!reports_.frontends.is_recent(report) || state_.frontends.find_entry(frontend) == nullptr) {
-      continue;
-    }
-    const float loss = find_common_loss(report.status, node_count, /*needs_verdict=*/false);
-    float& min_loss =
-        min_member_losses.try_emplace(report.status.frontend().group().name(), loss).first->second;
-    min_loss = std::min(min_loss, loss);
-  }
   std::map<IncarnationId, Duration> previous_times = std::exchange(frontend_start_times_, {});
   lossy_frontends_.clear();
   for (const auto& [frontend, report] : reports_.frontends.get_reports()) {
-    const auto min_loss = min_member_losses.find(report.status.frontend().group().name());
-    if (!reports_.frontends.is_recent(report) || min_loss == min_member_losses.end() ||
-        !is_much_higher(find_common_loss(report.status, node_count, /*needs_verdict=*/true),
-                        min_loss->second)) {
+    if (!reports_.frontends.is_recent(report) ||
+        !has_better_sibling(state_, reports_, report.status, node_count)) {
       continue;
     }
     frontend_start_times_.insert(previous_times.extract(frontend));
@@ -93,7 +104,7 @@ LossJudge::LossyNodes LossJudge::collect_lossy_nodes(std::size_t node_count) con
     if (!reports_.frontends.is_recent(report) || state_.frontends.find_entry(frontend) == nullptr) {
       continue;
     }
-    const float common_loss = find_common_loss(report.status, node_count, /*needs_verdict=*/false);
+    const float common_loss = find_common_loss(report.status, node_count);
     for (const proto::LinkLoss& link : report.status.link_losses()) {
       const OwnerId owner = to_owner_id(link.owner());
       if (!link.is_lossy() || !is_live_owner(state_, owner)) continue;

@@ -161,6 +161,29 @@ TEST_F(MembershipFailureTest, HeldDownFrontendReplacesTheLastMemberOfItsGroup) {
   EXPECT_EQ(state.frontends.get_entries().begin()->second.record.name(), "frontend-0");
 }
 
+TEST_F(MembershipFailureTest, LossThatASiblingAlsoMeasuresDoesNotCountAgainstAFrontend) {
+  Frontend& frontend = start_frontend("frontend-0");
+  Frontend& sibling = start_frontend("frontend-1");
+  ASSERT_TRUE(start_pool(4, 4));
+  const auto report_loss = [&](Frontend& reporter, const char* node_name, float loss_ratio) {
+    proto::LinkLoss& link = *reporter.status.add_link_losses();
+    *link.mutable_owner() = to_proto(nodes[node_name]->get_owner());
+    link.set_loss_ratio(loss_ratio);
+    link.set_is_lossy(true);
+  };
+  report_loss(frontend, "node-0", 0.3F);
+  for (const char* name : {"node-1", "node-2", "node-3"}) report_loss(frontend, name, 0.06F);
+  report_loss(sibling, "node-0", 0.3F);
+  report_loss(sibling, "node-1", 0.05F);
+  const auto is_evicted = [&] { return state.frontends.get_entries().size() < 2; };
+  EXPECT_FALSE(loop.run_until(is_evicted, 3s));
+
+  sibling.status.mutable_link_losses()->RemoveLast();
+
+  ASSERT_TRUE(loop.run_until(is_evicted, 2s));
+  EXPECT_EQ(state.frontends.get_entries().begin()->second.record.name(), "frontend-1");
+}
+
 TEST_F(MembershipFailureTest, FrontendsThatAreCutOffEvictNobodyEvenWhileTheyRecover) {
   start_frontend("frontend-0");
   start_frontend("frontend-1");
