@@ -82,10 +82,11 @@ void record_peer_creation(Transition& transition, const ChildSa& child) {
     requests.created_child_id = child.id;
 }
 
-// One deletion may be a coincidence. So the deleted child is restored, which also returns to what
-// the peer had chosen. If the peer then deletes another, it has no room for more.
+// A deletion may be a coincidence. So the deleted child is restored, which also returns to what the
+// peer had chosen. An administrator may delete another just then, so the peer counts as having a
+// limit of children only if both deletions recur after a backoff.
 void record_peer_deletion(Transition& transition, const ChildSa& child) {
-  constexpr unsigned max_slow_loss_count = 4;
+  constexpr unsigned max_loss_count = 4;
   SessionState& state = transition.state;
   ChildRequests& requests = state.child_requests;
   const ChildSa* created = state.find_child(requests.created_child_id);
@@ -104,8 +105,7 @@ void record_peer_deletion(Transition& transition, const ChildSa& child) {
     return;
   }
   requests.replaced_selectors = {};
-  if (is_replaced && (get_age(transition, *created) < ChildSa::confirmation_timeout ||
-                      requests.lost_child_count >= max_slow_loss_count)) {
+  if (is_replaced && requests.lost_child_count >= max_loss_count) {
     requests.max_child_count = count_established_children(state, child.chain_id);
     report_restriction(transition,
                        fmt::format("the device deletes a child SA for each new one beyond {}, so "

@@ -137,7 +137,7 @@ TEST_F(RequestLossTest, PeerThatKeepsOneChildEndsWithItsOwn) {
   run_replacing_device(/*max_count=*/1, /*delay=*/0s);
   change_policy();
 
-  EXPECT_EQ(request_count_, 2U);
+  EXPECT_EQ(request_count_, 4U);
   EXPECT_EQ(get_missing_selectors(), "local 10.2.0.0/24, remote 10.1.2.0/24");
   EXPECT_EQ(count_stop_events(), 1U);
 }
@@ -158,7 +158,7 @@ TEST_F(RequestLossTest, PeerThatKeepsTwoChildrenGetsBackOneThatItLoses) {
   change_policy();
 
   run_replacing_device(/*max_count=*/2, /*delay=*/0s);
-  EXPECT_EQ(request_count_, 3U);
+  EXPECT_EQ(request_count_, 5U);
   EXPECT_EQ(get_missing_selectors(), "local 10.2.0.0/24, remote 10.1.2.0/24");
 
   peer.start_child_deletion(peer.get_outbound_children().front().sa_id());
@@ -174,6 +174,20 @@ TEST_F(RequestLossTest, OneDeletionJustAfterARequestRestrictsNothing) {
     run_for(1min);
     ASSERT_EQ(get_missing_selectors(), "");
   }
+  EXPECT_EQ(count_stop_events(), 0U);
+}
+
+TEST_F(RequestLossTest, TwoDeletionsJustAfterConsecutiveRequestsRestrictNothing) {
+  connect_with_first_prefix();
+  for (const Duration delay : {6s, 4s}) {
+    run_for(delay);
+    ASSERT_EQ(get_missing_selectors(), "");
+    peer.start_child_deletion(peer.get_outbound_children().front().sa_id());
+  }
+
+  run_for(70s);
+
+  EXPECT_EQ(get_missing_selectors(), "");
   EXPECT_EQ(count_stop_events(), 0U);
 }
 
