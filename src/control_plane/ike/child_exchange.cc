@@ -219,6 +219,23 @@ void handle_response_failure(Transition& transition, IkeSa& sa, const CreateChil
   transition.reject_malformed_response(sa, failure);
 }
 
+// Deletes child if the peer's DELETE has overtaken its response. See record_early_deletion().
+void apply_early_deletion(Transition& transition, ChildSa& child) {
+  const auto records_deletion = [&](const ChildSa& other) {
+    return other.lifecycle.phase == SaPhase::lingering && other.inbound_spi == child.inbound_spi &&
+           other.outbound_spi == child.outbound_spi;
+  };
+  if (!child.lifecycle.is_established() ||
+      std::ranges::none_of(transition.state.children, records_deletion)) {
+    return;
+  }
+  transition.report_event(EventKind::child_deleted, Side::peer, "the peer deleted it", child.id);
+  // The response to the peer's DELETE has not named the inbound SPI.
+  child.lifecycle.phase = SaPhase::deleting;
+  await_peer_replacement(transition);
+  record_peer_deletion(transition, child);
+}
+
 // The peer has created the child. response is that of CREATE_CHILD_SA.
 void complete_child_task(Transition& transition, IkeSa& sa, const CreateChildTask& task,
                          const Payloads& response, SecretBytes kem_secret) {
@@ -226,12 +243,14 @@ void complete_child_task(Transition& transition, IkeSa& sa, const CreateChildTas
   if (!child) {
     if (!child.error().is_fatal())
       delete_rejected_child(transition, sa.chain_id, task.child_offer.inbound_spi);
-    handle_response_failure(transition, sa, task, child.error());
-  } else if (task.rekeyed_child_id == 0) {
+    return handle_response_failure(transition, sa, task, child.error());
+  }
+  if (task.rekeyed_child_id == 0) {
     complete_creation(transition, sa, task, **child);
   } else {
     complete_rekey(transition, task, {task.key_share.nonce, response.nonce}, **child);
   }
+  apply_early_deletion(transition, **child);
 }
 
 Negotiated<void> check_child_exchange_allowed(const IkeSa& sa) {

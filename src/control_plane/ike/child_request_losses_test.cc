@@ -191,6 +191,25 @@ TEST_F(RequestLossTest, TwoDeletionsJustAfterConsecutiveRequestsRestrictNothing)
   EXPECT_EQ(count_stop_events(), 0U);
 }
 
+TEST_F(RequestLossTest, ChildIsRequestedAgainIfItsDeleteOvertakesTheResponse) {
+  gateway.policy.remote_prefixes.pop_back();
+  connect_with_first_prefix();
+  run_for(1min);
+  gateway.policy.remote_prefixes = parse_prefixes({"10.1.0.0/24", "10.1.2.0/24"});
+  gateway.run_step(&Session::apply_policy);
+  deliver_from(gateway);
+  const Datagram delayed_response = take_datagram(peer);
+  peer.start_child_deletion(peer.get_outbound_children().back().sa_id());
+  run_until_idle();
+  gateway.fail_over();
+
+  gateway.receive_datagram(delayed_response);
+  run_for(10s);
+
+  EXPECT_THAT(peer.get_outbound_children(), SizeIs(2));
+  EXPECT_TRUE(can_carry_traffic(2));
+}
+
 TEST_F(RequestLossTest, RequestsBackOffIfThePeerDeletesEachChildThatItAccepts) {
   connect_with_first_prefix();
 

@@ -28,6 +28,22 @@ bool is_deletion_pending(const IkeSa& sa, const ChildSa& child) {
   return task != nullptr && std::ranges::count(task->child_ids, child.id) > 0;
 }
 
+// The DELETE of an unknown outbound_spi may have overtaken the response to the pending request. A
+// lingering child without keys records both SPIs for apply_early_deletion().
+void record_early_deletion(Transition& transition, IkeSa& sa, Spi outbound_spi) {
+  const auto* task = sa.find_task<CreateChildTask>();
+  if (task == nullptr ||
+      std::ranges::count(transition.state.children, outbound_spi, &ChildSa::outbound_spi) > 0) {
+    return;
+  }
+  transition.state.children.push_back({.id = generate_nonzero_id(transition.context.random),
+                                       .chain_id = sa.chain_id,
+                                       .inbound_spi = task->child_offer.inbound_spi,
+                                       .outbound_spi = outbound_spi});
+  transition.mark_lingering(transition.state.children.back().lifecycle,
+                            transition.policy.get_request_timeout());
+}
+
 // A peer that lacks the last response ignores the DELETE of the child that it created. It must not
 // get that child afterwards, so a refusal answers its retransmissions. It would then keep the
 // child that it has rekeyed, so that one is deleted too.
@@ -89,7 +105,10 @@ Payloads answer_informational(Transition& transition, IkeSa& sa, const Payloads&
   std::vector<const ChildSa*> lost_children;
   for (const Spi spi : request.deleted_spis) {
     ChildSa* child = transition.state.find_child(sa.chain_id, spi);
-    if (child == nullptr) continue;
+    if (child == nullptr) {
+      record_early_deletion(transition, sa, spi);
+      continue;
+    }
     // If two DELETEs cross, neither response names the child.
     if (!is_deletion_pending(sa, *child)) response.deleted_spis.push_back(child->inbound_spi);
     if (child->lifecycle.is_established() && !reinstate_predecessor(transition.state, *child)) {
