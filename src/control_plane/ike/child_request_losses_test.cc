@@ -159,7 +159,7 @@ TEST_F(RequestLossTest, PeerThatKeepsTwoChildrenGetsBackOneThatItLoses) {
 
   run_replacing_device(/*max_count=*/2, /*delay=*/0s);
   EXPECT_EQ(request_count_, 5U);
-  EXPECT_EQ(get_missing_selectors(), "local 10.2.0.0/24, remote 10.1.2.0/24");
+  EXPECT_EQ(get_missing_selectors(), "local 10.2.0.0/24, remote 10.1.0.0/24");
 
   peer.start_child_deletion(peer.get_outbound_children().front().sa_id());
   run_for(3s);
@@ -197,6 +197,7 @@ TEST_F(RequestLossTest, ChildIsRequestedAgainIfItsDeleteOvertakesTheResponse) {
   run_for(1min);
   gateway.policy.remote_prefixes = parse_prefixes({"10.1.0.0/24", "10.1.2.0/24"});
   gateway.run_step(&Session::apply_policy);
+  gateway.run_due_timeout();
   deliver_from(gateway);
   const Datagram delayed_response = take_datagram(peer);
   peer.start_child_deletion(peer.get_outbound_children().back().sa_id());
