@@ -1,5 +1,8 @@
 #include "simulator/network.h"
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+
 namespace ipsecgw::simulator {
 namespace {
 
@@ -7,6 +10,18 @@ bool affects_link(const LinkFault& fault, const IpAddress& source, const IpAddre
                   Channel channel) {
   return fault.channel.value_or(channel) == channel && source != destination &&
          fault.sources.contains(source) && fault.destinations.contains(destination);
+}
+
+// By default, the order of a map's entries depends on its address.
+std::string serialize_with_sorted_maps(const proto::ControlMessage& message) {
+  std::string bytes;
+  {
+    google::protobuf::io::StringOutputStream output(&bytes);
+    google::protobuf::io::CodedOutputStream coded_output(&output);
+    coded_output.SetSerializationDeterministic(true);
+    message.SerializeToCodedStream(&coded_output);
+  }
+  return bytes;
 }
 
 }  // namespace
@@ -58,7 +73,7 @@ std::vector<Duration> Network::sample_delays(const IpAddress& source, const IpAd
 
 std::vector<Duration> Network::route_message(const Member& sender, const Member& recipient,
                                              const proto::ControlMessage& message) {
-  trace_.hash_event(message.SerializeAsString());
+  trace_.hash_event(serialize_with_sorted_maps(message));
   for (const MessageObserver& observer : message_observers_) observer(sender, recipient, message);
   std::vector<Duration> delays =
       sample_delays(addresses_.at(sender.name), addresses_.at(recipient.name), Channel::control);
