@@ -93,11 +93,17 @@ void LedgerMonitor::record_notice(ByteSpan payload) {
   const bool is_parsed = notice.ParseFromArray(payload.data(), static_cast<int>(payload.size()));
   IPSECGW_CHECK(is_parsed, "a payload of {} bytes is no AuthorityNotice", payload.size());
   WorkerLedger& ledger = records_->ledgers[to_worker_id(notice.worker())];
-  WitnessIds& witnesses = ledger.current_sets[notice.version()];
-  for (const proto::Witness& witness : notice.sets(0).witnesses()) {
-    witnesses.insert(to_incarnation_id(witness.incarnation()));
+  const auto list_members = [](const proto::WitnessSet& set) {
+    WitnessIds members;
+    for (const auto& witness : set.witnesses())
+      members.insert(to_incarnation_id(witness.incarnation()));
+    return members;
+  };
+  if (ledger.current_sets.emplace(notice.version(), list_members(notice.sets(0))).second &&
+      notice.sets_size() > 1) {
+    ledger.next_sets[notice.version()] = list_members(notice.sets(1));
   }
-  ledger.has_lacked_witnesses |= witnesses.empty();
+  ledger.has_lacked_witnesses |= notice.sets(0).witnesses().empty();
   apply_replicated_updates(ledger);
 }
 
@@ -152,10 +158,12 @@ void LedgerMonitor::apply_replicated_updates(WorkerLedger& ledger) {
       return std::cmp_greater_equal(std::ranges::count_if(members, has_update),
                                     get_write_quorum(members.size()));
     };
-    if (std::none_of(ledger.current_sets.lower_bound(update.authority_version),
-                     ledger.current_sets.end(), has_write_quorum)) {
+    const auto has_any_quorum = [&](const auto& sets) {
+      return std::any_of(sets.lower_bound(update.authority_version), sets.end(), has_write_quorum);
+    };
+    if (!has_any_quorum(ledger.current_sets) && !has_any_quorum(ledger.adoptable_sets))
       return false;
-    }
+    ledger.adoptable_sets.insert(ledger.next_sets.extract(update.authority_version));
     for (const LedgerRecord& record : update.records) {
       if (!is_sa_entry(record.sa_id)) continue;
       Sa& sa = records_->sas.at(record.sa_id);

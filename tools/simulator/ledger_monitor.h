@@ -43,7 +43,12 @@ class LedgerMonitor {
   };
   struct WorkerLedger {
     std::map<std::uint32_t, WitnessIds> current_sets;  // By authority version.
-    std::map<UpdateNumber, Update> pending_updates;    // Those without a write quorum.
+    // Of a joint authority, until its current set has acknowledged an update that was sent under
+    // it.
+    std::map<std::uint32_t, WitnessIds> next_sets;
+    // Those next sets afterwards. The worker may then commit to one before it announces that.
+    std::map<std::uint32_t, WitnessIds> adoptable_sets;
+    std::map<UpdateNumber, Update> pending_updates;  // Those without a write quorum.
     UpdateNumber highest_number = 0;
     bool has_lacked_witnesses = false;  // Its write quorum was then zero.
   };
