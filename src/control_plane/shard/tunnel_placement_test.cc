@@ -370,10 +370,12 @@ TEST_F(TunnelPlacementTest, OutdatedControllerAcceptsNoHandshakeAndRevivesNoTunn
   TestPeer& peer = add_peer(2);
   loop.run_for(1s);
   set_store_reachable(0, false);
+  loop.run_for(10ms);  // The answer to a read in flight would bring the deletions.
   mark_tunnel_deleted(1);
   mark_tunnel_deleted(2);
   loop.run_for(10ms);
   controllers[0]->context.reported_revision = state.get_revision();
+  ASSERT_TRUE(controllers[0]->context.is_mirror_outdated());
   nodes[0].tunnels[1].phase = proto::TUNNEL_PHASE_DISCARDED;
   nodes[0].tunnels[1].fence = get_deletion_fence(state.tunnels.find_entry(1)->mod_revision);
 
