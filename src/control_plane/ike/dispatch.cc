@@ -197,6 +197,12 @@ Expected<void> dispatch_response(Transition& transition, IkeSa& sa, const Header
     return make_error(ErrorCode::not_found, "no request with message ID {} is pending",
                       header.message_id);
   }
+  // See handle_missed_rekey(). The peer answers until it receives the response to its DELETE, but
+  // such an answer must not cancel the handshake.
+  if (sa.lifecycle.is_established() && sa.recovery_phase == RecoveryPhase::unanswered &&
+      sa.lifecycle.expiry_time == immediate_time) {
+    return make_error(ErrorCode::failed_precondition, "the peer has deleted the IKE SA");
+  }
   if (header.exchange_type == ExchangeType::ike_sa_init) {
     handle_sa_init_response(transition, sa, header, datagram);
     return {};

@@ -55,16 +55,22 @@ bool handle_missed_rekey(Transition& transition, IkeSa& sa, MessageId message_id
   const auto is_other_sa = [&](const IkeSa& other) {
     return &other != &sa && other.lifecycle.phase <= SaPhase::established;
   };
-  const auto is_usable_child = [](const ChildSa& child) {
-    return child.lifecycle.is_usable() && !child.is_discarded();
+  // After the answer, a child from before the recovery still awaits its discarding or its rekey.
+  const auto is_verified_child = [&](const ChildSa& child) {
+    const bool is_unverified =
+        sa.recovery_phase == RecoveryPhase::answered &&
+        (child.origin.lineage != transition.context.child_origin.lineage ||
+         child.lifecycle.rekey_time == immediate_time || child.lifecycle.failed_rekey_count > 0);
+    return child.lifecycle.is_usable() && !child.is_discarded() && !is_unverified;
   };
   const bool is_recovering =
-      sa.awaits_recovery_answer() || std::ranges::none_of(state.children, is_usable_child);
+      sa.awaits_recovery_answer() || std::ranges::none_of(state.children, is_verified_child);
   if (!is_recovering || message_id == sa.next_peer_message_id || !sa.lifecycle.is_established() ||
       std::ranges::any_of(state.ike_sas, is_other_sa)) {
     return false;
   }
   sa.request.reset();
+  sa.lifecycle.expiry_time = immediate_time;  // dispatch_response() then accepts no answer.
   mark_unanswered(transition, sa);
   return true;
 }
