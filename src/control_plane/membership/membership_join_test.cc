@@ -4,6 +4,7 @@
 #include <set>
 
 #include "control_plane/membership/node_records.h"
+#include "control_plane/membership/witness_reports.h"
 #include "control_plane/scheduler/testing/membership_cluster.h"
 
 namespace ipsecgw {
@@ -313,6 +314,29 @@ TEST_F(CutOffGroupTest, SlowerFrontendHasTimeToWithdrawItsReports) {
 TEST_F(CutOffGroupTest, FrontendThatStaysCutOffIsEvicted) {
   loop.run_for(1200ms);
   EXPECT_EQ(state.frontends.get_entries().size(), 1U);
+}
+
+TEST_F(MembershipJoinTest, StoringTheNewSetOfASilentOwnerClearsItsProposal) {
+  ASSERT_TRUE(start_pool(3, 3));
+  const OwnerId owner = index_live_owners(state).at("node-0");
+  proto::NodeRecord stored = get_record("node-0");
+  proto::WitnessSet new_set = stored.witness_set();
+  new_set.set_generation(new_set.generation() + 1);
+  new_set.mutable_witnesses()->RemoveLast();
+  *stored.mutable_proposed_witness_set() = new_set;
+
+  // Only a witness reports that the owner has completed the proposal.
+  proto::NodeStatus status;
+  proto::LedgerLocation& location = *status.add_ledger_locations();
+  *location.mutable_owner() = to_proto(owner);
+  *location.add_sets() = new_set;
+  MemberReports witness_statuses(*start_frontend("frontend").transport, 300ms, TimePoint());
+  witness_statuses.nodes.record_status(get_incarnation(get_record("node-1")), status);
+
+  const proto::NodeRecord updated =
+      WitnessReports(witness_statuses).update_record(owner, stored).value_or(stored);
+  EXPECT_EQ(updated.witness_set().generation(), new_set.generation());
+  EXPECT_FALSE(has_proposal(updated));
 }
 
 TEST_F(MembershipJoinTest, FrontendIsRemovedWhileSilentAndRejoins) {

@@ -34,7 +34,6 @@ std::optional<proto::NodeRecord> WitnessReports::update_record(
     const std::uint64_t generation = report->status.witness_set().generation();
     if (is_reporting ? generation != current->generation() : generation > current->generation()) {
       current = &report->status.witness_set();
-      if (is_reporting) proposed = &proto::WitnessSet::default_instance();
     }
   }
   const auto location = locations_.find(owner);
@@ -47,6 +46,11 @@ std::optional<proto::NodeRecord> WitnessReports::update_record(
         last.generation() != proposed->generation()) {
       proposed = &last;
     }
+  }
+  // An owner completes a proposal only once, so one that outlived a change of the set could stay
+  // forever. The planner repeats a proposal that is still needed.
+  if (is_live(stored) && current != &stored.witness_set()) {
+    proposed = &proto::WitnessSet::default_instance();
   }
   if (current == &stored.witness_set() && proposed == &stored.proposed_witness_set()) {
     return std::nullopt;
