@@ -13,7 +13,7 @@ A tunnel's IKE state and SA set are one encrypted **record** with a random ID an
 3. The owner puts the version and the ID into a ledger entry. Once a quorum of witnesses has that, it installs the SAs, registers their counters and answers. Only then may the response leave.
 4. A successor uses the record whose ID the sealed ledger names. It may come from the standby, a controller's memory, an earlier owner or the store.
 5. In a planned move, the source names its newest record, even if that commit is unfinished.
-6. Without a standby, or after 0.5 s without its answer, a controller commits without a copy.
+6. Without a standby, or after 0.5 s without its answer, a controller commits without a copy. The removal of a standby does not end a wait that has begun.
 7. If the ledger names no record, or no process has the named one, the tunnel is **recovered** from the newest that any process offers. [Lineages](named-successor.md) decide which of its child SAs may carry packets.
 
 Each controller's mirror shows the newest record that it has heard of, so routing by IKE SPI, steering and the API need no store. A controller runs steps on that record without asking the owner first.

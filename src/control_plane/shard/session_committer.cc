@@ -72,9 +72,13 @@ TimePoint SessionCommitter::advance_proposal(const TunnelContext& context) {
   proposal.sa_set.set_parent_record_id(parent_id);
 
   if (!proposal.is_copy_finished) {
-    if (!proposal.copy_deadline) proposal.copy_deadline = context.current_time + copy_timeout;
-    if (context.find_standby_node() != nullptr && context.current_time < *proposal.copy_deadline) {
-      if (proposal.schedule.start_attempt(context.current_time)) {
+    // Once a copy is sent, only its confirmation or the timeout ends the wait.
+    const bool has_standby = context.find_standby_node() != nullptr;
+    if (has_standby && !proposal.copy_deadline) {
+      proposal.copy_deadline = context.current_time + copy_timeout;
+    }
+    if (proposal.copy_deadline && context.current_time < *proposal.copy_deadline) {
+      if (proposal.schedule.start_attempt(context.current_time) && has_standby) {
         send_standby_copy(context, &proposal.sa_set);
       }
       return std::min(proposal.schedule.get_deadline(), *proposal.copy_deadline);

@@ -338,6 +338,19 @@ TEST_F(SessionCommitterTest, OwnerGetsAProposalOnlyAfterTheStandbyOrItsTimeout) 
   EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), 1);
 }
 
+TEST_F(SessionCommitterTest, RemovalOfTheStandbyDoesNotEndTheWaitForItsCopy) {
+  nodes[1].is_paused = true;
+  peer.rekey_child();
+  loop.run_for(10ms);
+  remove_standbys(0);
+  loop.run_for(100ms);
+  EXPECT_EQ(get_node_record_id(0), first_record_id);
+
+  loop.run_for(SessionCommitter::copy_timeout - 100ms);
+
+  EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), 1);
+}
+
 // Each controller answers the request with its own nonce, and only one response may leave.
 TEST_F(SessionCommitterTest, TwoControllersOfOneShardSendTheSameResponse) {
   add_controller();
