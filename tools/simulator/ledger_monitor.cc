@@ -28,6 +28,13 @@ std::uint64_t infer_nearest_number(const esp::Header& header, std::uint64_t know
   return number < 0 ? header.low_sequence_number : number;
 }
 
+bool has_write_quorum(const std::set<IncarnationId>& members,
+                      const std::set<IncarnationId>& holders) {
+  const auto is_holder = [&](const IncarnationId& id) { return holders.contains(id); };
+  return std::cmp_greater_equal(std::ranges::count_if(members, is_holder),
+                                get_write_quorum(members.size()));
+}
+
 }  // namespace
 
 LedgerMonitor::LedgerMonitor(Cluster& cluster) : cluster_(cluster) {
@@ -103,6 +110,13 @@ void LedgerMonitor::record_notice(ByteSpan payload) {
       notice.sets_size() > 1) {
     ledger.next_sets[notice.version()] = list_members(notice.sets(1));
   }
+  if (const auto adoptable = ledger.adoptable_sets.extract(notice.version() - 1);
+      adoptable && ledger.relied_version == adoptable.key() &&
+      adoptable.mapped() != list_members(notice.sets(0))) {
+    cluster_.trace.report_violation(
+        "ledger entry", "authority {} abandons the only set that covers a packet which has left",
+        notice.version());
+  }
   ledger.has_lacked_witnesses |= notice.sets(0).witnesses().empty();
   apply_replicated_updates(ledger);
 }
@@ -150,19 +164,11 @@ void LedgerMonitor::record_acknowledgement(const IncarnationId& witness, ByteSpa
 void LedgerMonitor::apply_replicated_updates(WorkerLedger& ledger) {
   std::erase_if(ledger.pending_updates, [&](const auto& entry) {
     const Update& update = entry.second;
-    const auto has_write_quorum = [&](const auto& current_set) {
-      const WitnessIds& members = current_set.second;
-      const auto has_update = [&](const IncarnationId& id) {
-        return update.witnesses.contains(id);
-      };
-      return std::cmp_greater_equal(std::ranges::count_if(members, has_update),
-                                    get_write_quorum(members.size()));
-    };
-    const auto has_any_quorum = [&](const auto& sets) {
-      return std::any_of(sets.lower_bound(update.authority_version), sets.end(), has_write_quorum);
-    };
-    if (!has_any_quorum(ledger.current_sets) && !has_any_quorum(ledger.adoptable_sets))
+    if (std::none_of(
+            ledger.current_sets.lower_bound(update.authority_version), ledger.current_sets.end(),
+            [&](const auto& set) { return has_write_quorum(set.second, update.witnesses); })) {
       return false;
+    }
     ledger.adoptable_sets.insert(ledger.next_sets.extract(update.authority_version));
     for (const LedgerRecord& record : update.records) {
       if (!is_sa_entry(record.sa_id)) continue;
@@ -219,7 +225,9 @@ void LedgerMonitor::check_sent_packet(const esp::Header& header) {
   const auto [begin, end] = records_->sas_by_outbound_spi.equal_range(header.spi);
   if (std::none_of(begin, end, [&](const auto& entry) {
         const Sa& sa = records_->sas.at(entry.second);
-        return header.low_sequence_number < sa.replicated_limit || has_lacked_witnesses(sa);
+        return header.low_sequence_number < sa.replicated_limit || has_lacked_witnesses(sa) ||
+               rely_on_adoptable_set(entry.second, &LedgerRecord::outbound_limit,
+                                     std::uint64_t{header.low_sequence_number} + 1);
       })) {
     cluster_.trace.report_violation("P1", "no write quorum has reserved number {} of SPI {:#x}",
                                     header.low_sequence_number, header.spi);
@@ -236,12 +244,35 @@ void LedgerMonitor::check_delivery(ByteSpan inner_packet) {
   cluster_.trace.count_event("deliveries checked against the ledger");
   if (std::none_of(begin, end, [&](const auto& entry) {
         const Sa& sa = records_->sas.at(entry.second.sa_id);
-        return entry.second.number <= sa.replicated_mark || has_lacked_witnesses(sa);
+        return entry.second.number <= sa.replicated_mark || has_lacked_witnesses(sa) ||
+               rely_on_adoptable_set(entry.second.sa_id, &LedgerRecord::inbound_mark,
+                                     entry.second.number);
       })) {
     cluster_.trace.report_violation(
         "P2", "number {} of SA {:#x} was delivered before a write quorum had its mark",
         begin->second.number, begin->second.sa_id);
   }
+}
+
+bool LedgerMonitor::rely_on_adoptable_set(SaId sa_id, std::uint64_t LedgerRecord::*field,
+                                          std::uint64_t min_value) {
+  const auto covers_packet = [&](const LedgerRecord& record) {
+    return record.sa_id == sa_id && record.*field >= min_value;
+  };
+  for (const WorkerId& worker : records_->sas.at(sa_id).workers) {
+    WorkerLedger& ledger = records_->ledgers.at(worker);
+    if (ledger.current_sets.empty()) continue;
+    const auto adoptable = ledger.adoptable_sets.find(ledger.current_sets.rbegin()->first);
+    if (adoptable == ledger.adoptable_sets.end()) continue;
+    for (const auto& [number, update] : ledger.pending_updates) {
+      if (has_write_quorum(adoptable->second, update.witnesses) &&
+          std::ranges::any_of(update.records, covers_packet)) {
+        ledger.relied_version = adoptable->first;
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 bool LedgerMonitor::has_lacked_witnesses(const Sa& sa) const {

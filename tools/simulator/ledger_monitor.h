@@ -48,6 +48,7 @@ class LedgerMonitor {
     std::map<std::uint32_t, WitnessIds> next_sets;
     // Those next sets afterwards. The worker may then commit to one before it announces that.
     std::map<std::uint32_t, WitnessIds> adoptable_sets;
+    std::uint32_t relied_version = 0;  // A packet has left that only this adoptable set covers.
     std::map<UpdateNumber, Update> pending_updates;  // Those without a write quorum.
     UpdateNumber highest_number = 0;
     bool has_lacked_witnesses = false;  // Its write quorum was then zero.
@@ -78,6 +79,10 @@ class LedgerMonitor {
   bool record_inbound_packet(ByteSpan packet);
   void check_sent_packet(const esp::Header& header);
   void check_delivery(ByteSpan inner_packet);
+  // Whether an adoptable set holds a record of sa_id whose field is at least min_value. The
+  // worker's next authority must then have that set.
+  [[nodiscard]] bool rely_on_adoptable_set(SaId sa_id, std::uint64_t LedgerRecord::*field,
+                                           std::uint64_t min_value);
   [[nodiscard]] bool has_lacked_witnesses(const Sa& sa) const;
 
   Cluster& cluster_;

@@ -279,6 +279,8 @@ TEST_F(RemoteAccessTest, RevokedUserBlocksTheRadiusUserWithAnyRealm) {
   ASSERT_EQ(set_user_field("is_revoked", [](auto& user) { user.set_is_revoked(true); }), "ok");
 
   EXPECT_THAT(list_leases(), ElementsAre(Key("s2")));
+  EXPECT_THAT(get_outcome(make_radius_sign_in("alice@example.com")),
+              HasSubstr("user 'alice' is revoked"));
   ASSERT_EQ(create_user("alice@example.com"), "ok");
   EXPECT_THAT(get_outcome(make_radius_sign_in("alice@example.com")),
               HasSubstr("user 'alice' is revoked"));
