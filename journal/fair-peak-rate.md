@@ -48,6 +48,20 @@ A division at each move was first limited to listed tunnels. A tenant with only 
 It used to be compared with the tunnel's peak rate first. It now passes on its commitment alone, and only charges the other bucket. Charging that bucket later, at the first excess,
 would save 12 bytes. But the time of those packets is then unknown, which either doubles the burst or drops packets below the rate. Both buckets and the counts take 56 bytes.
 
+## Repaying the bursts of moves
+
+The simulator found means of 1.11 with a peak rate of 8 kbit/s, a tunnel's commitment of 80% of it, and over 20 moves in 30 s. There were three causes:
+
+- A moved tunnel often arrives just before its tenant's share. Its first sample was discarded, so the burst counted as idle time and earned credit. The committed bytes of that sample now count.
+  Counting those of the 400 ms before a share charged traffic from before the peak rate, and gave a rate of 0.94. The limit is 50 ms.
+- A worker's first scan can take half an interval, but the balance applies its rate for a whole one. Its bytes are now divided by at least an interval.
+- A debt left half of the rate above the commitments, so this tenant repaid only 10% of its peak rate. That minimum protects tunnels with a small excess.
+  If the histogram shows none, the minimum is now half of the peak rate, including the commitments. A flood that slows down may then lose excess until the next report.
+
+One case remains. If the scheduler crashes after it stores a move and before the target has its share, that tunnel is unlimited until the next scheduler starts. One simulated run had a mean of 1.14 over 30 s.
+
+The tests are `ReportsCountTheTrafficOfATunnelThatArrivesBeforeItsShare` and `DebtTakesTheWholeExcessOfFloodsButNothingFromAQuietTunnel`.
+
 ## Measured
 
 On three nodes, nine tunnels offered five times a peak rate of 4 Mbit/s for 60 s, in one run. The mean was 1.008 times that rate: 1.049 in the first 10 s, and 0.999 to 1.001 afterwards.

@@ -20,6 +20,15 @@ constexpr double max_growth_factor = 1.1;
 // Reports show traffic under a previous peak rate for less than this time.
 constexpr Duration report_lifetime = 1s;
 
+// Returns whether each tunnel demands at least an equal share of total_rate.
+bool are_all_tunnels_limited(const DemandHistogram& demands, double total_rate,
+                             double tunnel_count) {
+  constexpr double rounding_factor = 1 + 1e-6;
+  const double equal_rate = total_rate / tunnel_count;
+  return demands.get_max_demand() > equal_rate &&
+         demands.compute_fair_rate(total_rate) <= rounding_factor * equal_rate;
+}
+
 }  // namespace
 
 void PeakTotals::add_report(const proto::PeakDemand& report) {
@@ -48,11 +57,17 @@ double FairRateController::update_fair_rate(const PeakLimits& limits, const Peak
   const double allowed_rate = std::max(peak_rate_ - mean_committed_rate_, 0.0);
   const double shared_rate =
       std::min(limits.shared_rate, std::max(peak_rate_ - totals.committed_rate, 0.0));
-  const double total_rate = std::max({allowed_rate + balance_bits_ / repayment_seconds,
-                                      min_rate_fraction * allowed_rate, shared_rate});
+  const double tunnel_count = std::max(static_cast<double>(limits.tunnel_count), 1.0);
+  // A fraction of allowed_rate protects tunnels with a small excess. If there is none, the fraction
+  // applies to the whole peak rate, so that large commitments do not slow the repayment.
+  const double min_rate = are_all_tunnels_limited(totals.demands, allowed_rate, tunnel_count)
+                              ? std::max(min_rate_fraction * peak_rate_ - mean_committed_rate_, 0.0)
+                              : min_rate_fraction * allowed_rate;
+  const double total_rate =
+      std::max({allowed_rate + balance_bits_ / repayment_seconds, min_rate, shared_rate});
   double fair_rate = totals.demands.compute_fair_rate(total_rate);
   if (balance_bits_ < -large_debt_seconds * peak_rate_) {
-    const double equal_rate = total_rate / std::max(static_cast<double>(limits.tunnel_count), 1.0);
+    const double equal_rate = total_rate / tunnel_count;
     const double committed_fair_rate =
         std::min(totals.demands.compute_fair_rate(shared_rate), totals.demands.get_max_demand());
     fair_rate = std::min(

@@ -141,6 +141,20 @@ TEST_F(FairRateControllerTest, CommittedTrafficInBurstsAboveThePeakRateCountsInF
   EXPECT_NEAR(mean, 1, 0.02);
 }
 
+TEST_F(FairRateControllerTest, DebtTakesTheWholeExcessOfFloodsButNothingFromAQuietTunnel) {
+  create_tunnels(2);
+  committed_rate_ = 0.8 * test_peak_rate;
+  const auto get_flood_demand = [](std::size_t, Duration) { return 4.0; };
+  run_workload(3s, get_flood_demand);
+  EXPECT_NEAR(run_workload(1s, get_flood_demand), 0.8, 0.005);
+
+  const auto get_demand = [](std::size_t index, Duration) { return index == 0 ? 0.04 : 4.0; };
+  run_workload(2s, get_demand);
+  tunnels_[0].dropped_bits = 0;
+  run_workload(2s, get_demand);
+  EXPECT_EQ(tunnels_[0].dropped_bits, 0);
+}
+
 TEST_F(FairRateControllerTest, LargerSurgeIsRepaid) {
   create_tunnels(30);
   EXPECT_NEAR(run_workload(60s, [](std::size_t, Duration) { return 1.0; }), 1, 0.02);

@@ -24,9 +24,12 @@ double estimate_peak_demand(const ExcessCount& excess, Duration elapsed_time) {
 
 proto::PeakDemand take_peak_demand(ShareMeters& share, const DemandHistogram& histogram,
                                    Duration elapsed_time) {
+  // The scheduler applies a report for share_interval, so the rate of a shorter first scan would
+  // count its bytes more than once.
+  const Duration duration = std::max<Duration>(elapsed_time, share_interval);
   const auto take_rate = [&](std::uint64_t& byte_count) {
     const TrafficCount count{.byte_count = std::exchange(byte_count, 0)};
-    return static_cast<float>(count.get_rate(elapsed_time).bits_per_second);
+    return static_cast<float>(count.get_rate(duration).bits_per_second);
   };
   proto::PeakDemand demand;
   demand.set_committed_bits_per_second(take_rate(share.committed_byte_count));

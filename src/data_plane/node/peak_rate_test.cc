@@ -140,6 +140,22 @@ TEST_P(MovedFloodTest, ReportsCountAllTrafficThroughMoves) {
   EXPECT_NEAR(reported_count / forwarded_count, 1, 0.001);
 }
 
+TEST_F(PeakRateTest, ReportsCountTheTrafficOfATunnelThatArrivesBeforeItsShare) {
+  start_tunnel(/*committed_packet_rate=*/0.8 * packet_rate, /*fair_packet_rate=*/0.2 * packet_rate);
+  send_fair_rate(std::nullopt);
+  loop.run_for(1s);
+  move_tunnel(get_worker(1));
+  send_fair_rate(0.2 * packet_rate);
+  run_traffic(90ms, 4 * packet_rate);
+  for (Duration time{}; time < 3 * share_interval; time += 10ms) {
+    loop.run_for(10ms);
+    count_reported_packets();
+  }
+  // The first report covers up to 1.5 times share_interval.
+  EXPECT_GE(reported_count / forwarded_count, 0.66);
+  EXPECT_LE(reported_count / forwarded_count, 1.001);
+}
+
 TEST_F(PeakRateTest, FullBucketsOfAMovedTunnelDoNotHideItsExcess) {
   has_shared_commitment = true;
   start_tunnel(/*committed_packet_rate=*/0.9 * packet_rate, /*fair_packet_rate=*/packet_rate);

@@ -49,7 +49,10 @@ void TenantTable::set_shares(const proto::WorkerShares& shares, TimePoint curren
   for (const proto::TenantShare& share : shares.tenants()) {
     TenantMeters& tenant = *tenants_with_shares_.emplace_back(get_tenant(share.tenant()));
     renewed_tenants.insert(&tenant);
-    if (!std::exchange(tenant.has_share, true)) ++tenant.share_generation;
+    if (!std::exchange(tenant.has_share, true)) {
+      ++tenant.share_generation;
+      tenant.share_start_time = current_time;
+    }
     apply_tenant_share(tenant, share, current_time);
   }
   for (const auto& tenant : previous_tenants) {

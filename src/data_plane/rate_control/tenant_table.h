@@ -33,6 +33,7 @@ struct alignas(64) TenantMeters {
   bool has_share = false;
   bool has_shared_commitment = false;
   std::uint32_t share_generation = 0;  // Rises whenever has_share becomes true.
+  TimePoint share_start_time;          // When share_generation last changed.
   ShareMeters inbound;
   ShareMeters outbound;
   std::string name;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "data_plane/esp/transform.h"
+#include "shared/capacity/share_interval.h"
 
 namespace ipsecgw {
 namespace {
@@ -14,6 +15,10 @@ constexpr double other_failure_factor = 0.1;
 // Added to both, so that a slow tunnel's bucket holds several packets.
 constexpr TrafficRate base_failure_budget{.bits_per_second = 20 * 1500 * 8,
                                           .packets_per_second = 20};
+
+// How long after a moved tunnel its tenant's share may arrive. The scheduler sends both at once.
+// Older traffic may precede the peak rate itself, and must cause no debt.
+constexpr Duration max_share_delay = share_interval / 4;
 
 constexpr std::array inbound_classes{proto::TRAFFIC_CLASS_FROM_PEER,
                                      proto::TRAFFIC_CLASS_FROM_OTHER_ADDRESS};
@@ -28,6 +33,7 @@ TrafficRate get_esp_rate(const TrafficRate& inner_rate) {
 
 void TunnelMeters::set_rates(const TwoWayRate& committed_rate, double peak_bits_per_second,
                              TimePoint current_time) {
+  start_time = std::min(start_time, current_time);
   commitment = committed_rate;
   for (auto [direction, rate] :
        {std::pair(&inbound, commitment.inbound), std::pair(&outbound, commitment.outbound)}) {
@@ -55,15 +61,19 @@ std::array<TrafficSample, 2> TunnelMeters::take_samples() {
   if (tenant == nullptr || !tenant->has_share) return {};
   const bool is_consecutive =
       std::exchange(reported_generation, tenant->share_generation) == tenant->share_generation;
+  // A moved tunnel can arrive before its tenant's share. Its first sample holds the burst of its
+  // full buckets, which the tenant must repay.
+  const bool is_new_arrival = start_time >= tenant->share_start_time - max_share_delay;
   const auto take_sample = [&](proto::TrafficClass traffic_class) {
     const TrafficCount& total = get_direction(traffic_class).offered;
     ExcessMeters& excess = get_excess(traffic_class);
     const TrafficSample sample{total - std::exchange(excess.reported_total, total),
                                std::exchange(excess.count, {})};
-    if (!is_consecutive) return TrafficSample{};
-    tenant->get_share(traffic_class).committed_byte_count +=
-        (sample.total - sample.excess.offered).byte_count;
-    return sample;
+    if (is_consecutive || is_new_arrival) {
+      tenant->get_share(traffic_class).committed_byte_count +=
+          (sample.total - sample.excess.offered).byte_count;
+    }
+    return is_consecutive ? sample : TrafficSample{};
   };
   return {take_sample(proto::TRAFFIC_CLASS_FROM_PEER), take_sample(proto::TRAFFIC_CLASS_OUTBOUND)};
 }

@@ -76,6 +76,7 @@ struct TunnelMeters {
 
   // Returns the inbound and the outbound traffic since the last call, and adds its committed part
   // to the tenant's counts. Both are empty unless the tenant has had a share for all that time.
+  // The committed part also counts if the tunnel arrived just before that share.
   std::array<TrafficSample, 2> take_samples();
 
   // Returns the rate of ESP of traffic_class that may fail authentication under overload.
@@ -100,6 +101,7 @@ struct TunnelMeters {
   TwoWayRate commitment;
   TwoWayRate reported_rate;  // The total of the last demand report.
   TimePoint rate_change_time;
+  TimePoint start_time = TimePoint::max();  // Of the first set_rates().
   TunnelIndex index = 0;
   std::uint32_t reported_generation = 0;  // TenantMeters::share_generation at the last report.
 };
