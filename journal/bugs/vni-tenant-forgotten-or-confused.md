@@ -11,10 +11,12 @@
 | The first table has | Verdict |
 |---|---|
 | Another tenant's network, in the same generation | Blocked if it was created at or before the file's revision. In one history, the file would have it |
-| The same in another generation, whose revisions may be of another store | Blocked if the store says that it may have lost writes |
-| No network where the file has one | Lost if the store says so, and otherwise deleted |
+| The same in another generation, whose revisions may be of another store | Blocked |
+| No network where the file has one | Lost if the store says that it may have lost writes. In another generation, lost once that generation ends. Otherwise deleted |
 
 The store says so through its reservation of unused VNIs, which lasts until every known front end has had a table.
+
+The first version relied on that indication alone, and an independent test crossed tenants in two ways. The empty store before a restore lacks it, and `cluster forget` ends it early.
 
 **Rejected**, by argument.
 

@@ -52,7 +52,9 @@ std::string VniHistory::export_state() const {
   proto::VniTenants state;
   for (const auto& [vni, tenant] : last_tenants_) {
     (*state.mutable_tenants())[vni] = tenant;
-    if (live_vnis_.contains(vni) || stale_vnis_.contains(vni)) state.add_live_vnis(vni);
+    if (live_vnis_.contains(vni) || stale_vnis_.contains(vni) || unconfirmed_vnis_.contains(vni)) {
+      state.add_live_vnis(vni);
+    }
     if (lost_vnis_.contains(vni)) state.add_lost_vnis(vni);
   }
   state.mutable_suspended_networks()->insert(suspended_networks_.begin(),
@@ -97,9 +99,14 @@ void VniHistory::filter_update(proto::SteeringUpdate& update) {
 
 void VniHistory::finish_table(const proto::SteeringUpdate& update) {
   // The store keeps that indication until each of its front ends has had a complete table.
-  if (is_from_disk_ && !has_complete_table_ && update.may_have_lost_writes()) {
+  if (is_from_disk_ && !has_complete_table_) {
     for (const Vni vni : stale_vnis_) {
-      if (!live_vnis_.contains(vni)) lost_vnis_.insert(vni);
+      if (live_vnis_.contains(vni)) continue;
+      if (update.may_have_lost_writes()) {
+        lost_vnis_.insert(vni);
+      } else if (is_of_other_generation(update)) {
+        unconfirmed_vnis_.insert(vni);
+      }
     }
   }
   if (!update.is_resumed()) stale_vnis_.clear();
@@ -110,13 +117,15 @@ void VniHistory::finish_table(const proto::SteeringUpdate& update) {
   if (std::exchange(has_changes_, false)) ++version_;
 }
 
+// A sibling names no generation.
+bool VniHistory::is_of_other_generation(const proto::SteeringUpdate& update) const {
+  return update.cluster_generation() != 0 && update.cluster_generation() != cluster_generation_;
+}
+
 bool VniHistory::may_be_revived(const proto::NetworkRecord& network,
                                 const proto::SteeringUpdate& update) const {
-  if (!is_from_disk_) return true;
-  // Revisions of different generations may be of different stores. A sibling names no generation.
-  if (update.cluster_generation() != 0 && update.cluster_generation() != cluster_generation_) {
-    return update.may_have_lost_writes();
-  }
+  // Revisions of different generations may be of different stores.
+  if (!is_from_disk_ || is_of_other_generation(update)) return true;
   // Without a loss of writes, the last table would have had this network.
   return get_network_origin(update, network.vni()).create_revision() <= revision_;
 }
@@ -147,6 +156,7 @@ bool VniHistory::admit_network(const proto::NetworkRecord& network,
   if (has_tenant(network, tenant_uid, tenant)) {
     live_vnis_.insert(vni);
     lost_vnis_.erase(vni);
+    unconfirmed_vnis_.erase(vni);
   }
   if (is_admitted || network.is_suspended()) return is_admitted;
   log_error(

@@ -46,6 +46,7 @@ class VniHistory {
   void load_state(const proto::VniTenants& state);
   // Returns whether network, of update, may carry packets.
   bool admit_network(const proto::NetworkRecord& network, const proto::SteeringUpdate& update);
+  [[nodiscard]] bool is_of_other_generation(const proto::SteeringUpdate& update) const;
   // Whether network, of the first table, may precede the last tenant of its VNI.
   [[nodiscard]] bool may_be_revived(const proto::NetworkRecord& network,
                                     const proto::SteeringUpdate& update) const;
@@ -64,6 +65,9 @@ class VniHistory {
   absl::flat_hash_set<Vni> stale_vnis_;
   // Those that were live at the end of an earlier generation, and have not been live since.
   absl::flat_hash_set<Vni> lost_vnis_;
+  // Those that the disk names as live, and that a store of another generation lacks. That store is
+  // a new cluster's or awaits a restore, so they count as lost only after its generation ends.
+  absl::flat_hash_set<Vni> unconfirmed_vnis_;
   bool has_complete_table_ = false;
   std::map<Vni, NetworkUid> contested_networks_;
   std::map<Vni, NetworkUid> suspended_networks_;

@@ -208,10 +208,11 @@ TEST(VniHistoryTest, StoredStateBlocksAnEarlierTenantButNotALaterOne) {
   EXPECT_TRUE(is_admitted_after_restart(table));
 }
 
-TEST(VniHistoryTest, StoredStateOfAnotherGenerationBlocksOnlyAfterLostWrites) {
+// `cluster forget` lets the store drop its indication of lost writes.
+TEST(VniHistoryTest, StoredStateOfAnotherGenerationBlocksEveryOtherTenant) {
   for (FirstTable table : {earlier_table, later_table}) {
     table.cluster_generation = 2;
-    EXPECT_TRUE(is_admitted_after_restart(table));
+    EXPECT_FALSE(is_admitted_after_restart(table));
     table.may_have_lost_writes = true;
     EXPECT_FALSE(is_admitted_after_restart(table));
   }
@@ -224,6 +225,20 @@ TEST(VniHistoryTest, StoredStateCountsAnAbsentNetworkAsLostOnlyAfterLostWrites) 
     history = *VniHistory::parse_stored_state(history.export_state());
     EXPECT_EQ(apply_first_table(history, later_table), !may_have_lost_writes);
   }
+}
+
+TEST(VniHistoryTest, StoredStateOutlastsAnEmptyStoreOnlyIfARestoreFollows) {
+  VniHistory history = *VniHistory::parse_stored_state(export_saved_table());
+  apply_first_table(history, {.cluster_generation = 2});
+
+  VniHistory restored_history(history.export_state());
+  apply_first_table(restored_history, {.cluster_generation = 3});
+  FirstTable table = later_table;
+  table.cluster_generation = 3;
+  EXPECT_FALSE(apply_first_table(restored_history, table));
+
+  table.cluster_generation = 2;
+  EXPECT_TRUE(apply_first_table(history, table));
 }
 
 TEST(VniHistoryTest, SuspensionCanEndWhileTheFrontendIsStopped) {
