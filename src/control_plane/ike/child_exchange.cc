@@ -83,8 +83,8 @@ Negotiated<ChildSa*> accept_child_response(Transition& transition, const IkeSa& 
 
 // Of two simultaneous rekeys, the one with the lowest nonce is redundant and its initiator deletes
 // it. The initiator of the other deletes the old child.
-void complete_rekey(Transition& transition, const CreateChildTask& task, const Nonces& nonces,
-                    ChildSa& new_child) {
+void complete_rekey(Transition& transition, IkeSa& sa, const CreateChildTask& task,
+                    const Nonces& nonces, ChildSa& new_child) {
   ChildSa* old_child = transition.state.find_child(task.rekeyed_child_id);
   const bool is_cancelled = old_child != nullptr && old_child->lifecycle.phase == SaPhase::deleting;
   if (is_cancelled || nonces.get_lowest() < task.collision_nonce) {
@@ -93,6 +93,8 @@ void complete_rekey(Transition& transition, const CreateChildTask& task, const N
   }
   if (old_child != nullptr && old_child->lifecycle.is_usable()) {
     old_child->lifecycle.phase = SaPhase::deleting;
+    // The peer has the response that created the child, so its deletion must not withdraw that.
+    if (old_child->id == sa.last_response_child_id) transition.release_last_response_child(sa);
     ChildSa* peer_child = transition.state.find_child(old_child->successor_id);
     if (peer_child != nullptr && peer_child->lifecycle.is_established()) {
       transition.mark_replaced(peer_child->lifecycle);
@@ -248,7 +250,7 @@ void complete_child_task(Transition& transition, IkeSa& sa, const CreateChildTas
   if (task.rekeyed_child_id == 0) {
     complete_creation(transition, sa, task, **child);
   } else {
-    complete_rekey(transition, task, {task.key_share.nonce, response.nonce}, **child);
+    complete_rekey(transition, sa, task, {task.key_share.nonce, response.nonce}, **child);
   }
   apply_early_deletion(transition, **child);
 }

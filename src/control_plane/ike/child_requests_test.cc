@@ -811,6 +811,24 @@ TEST_F(ChildRequestsTest, DeleteOfAnExcludedChildDoesNotOvertakeTheResponseThatC
   EXPECT_THAT(peer.session.get_children(), IsEmpty());
 }
 
+TEST_F(ChildRequestsTest, ResponseIsRepeatedUnchangedAfterThePeerAcceptedARekeyOfItsChild) {
+  connect_peer();
+  disable_failovers();
+  peer.start_child_rekey();
+  const Datagram request = take_datagram(peer);
+  gateway.receive_datagram(request);
+  const Datagram response = take_datagram(gateway);
+  peer.receive_datagram(response);
+  peer.output_queue.clear();  // Its DELETE would acknowledge the response.
+
+  gateway.run_step(&Session::rekey_child, gateway.session.get_children().back().sa_id());
+  run_until_idle();
+  ASSERT_EQ(gateway.count_events(EventKind::child_rekeyed), 2U);
+  gateway.receive_datagram(request);
+
+  EXPECT_EQ(take_datagram(gateway).payload, response.payload);
+}
+
 TEST_F(ChildRequestsTest, SuccessorThatThePeerDiscardedInARekeyCollisionIsReplaced) {
   connect_peer();
   const Session session_before_rekey = peer.session;

@@ -48,12 +48,7 @@ void record_early_deletion(Transition& transition, IkeSa& sa, Spi outbound_spi) 
 // get that child afterwards, so a refusal answers its retransmissions. It would then keep the
 // child that it has rekeyed, so that one is deleted too.
 void withdraw_last_response(Transition& transition, IkeSa& sa) {
-  for (ChildSa& child : transition.state.children) {
-    if (child.lifecycle.phase == SaPhase::replaced &&
-        child.successor_id == sa.last_response_child_id)
-      child.lifecycle.phase = SaPhase::deleting;
-  }
-  sa.last_response_child_id = 0;
+  transition.release_last_response_child(sa);
   // The peer processes no request before it has the IKE_AUTH response.
   const Header header = parse_header(sa.last_response).value();
   if (header.is_in_handshake()) return;

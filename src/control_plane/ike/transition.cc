@@ -124,6 +124,15 @@ void Transition::store_response(IkeSa& sa, ExchangeType exchange_type, MessageId
   sa.next_peer_message_id = message_id + 1;
 }
 
+void Transition::release_last_response_child(IkeSa& sa) {
+  for (ChildSa& child : state.children) {
+    if (child.lifecycle.phase == SaPhase::replaced &&
+        child.successor_id == sa.last_response_child_id)
+      child.lifecycle.phase = SaPhase::deleting;
+  }
+  sa.last_response_child_id = 0;
+}
+
 void Transition::transmit_last_response(const IkeSa& sa, const Path& path) {
   effects.datagrams.push_back({path, sa.last_response});
   for (const Bytes& fragment : sa.later_response_fragments) {

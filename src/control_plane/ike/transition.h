@@ -28,6 +28,8 @@ struct Transition {
   void store_response(IkeSa& sa, ExchangeType exchange_type, MessageId message_id,
                       const Payloads& payloads) const;
   void transmit_last_response(const IkeSa& sa, const Path& path);
+  // Clears sa.last_response_child_id, whose child ends, and deletes the child that it replaced.
+  void release_last_response_child(IkeSa& sa);
 
   // Adds an established IKE SA, after the others of its chain.
   IkeSa& add_ike_sa(ChainId chain_id, IkeSaKeys keys, const Path& path, bool uses_encapsulation);
