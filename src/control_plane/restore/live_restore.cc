@@ -54,6 +54,9 @@ std::size_t count_machines(const ClusterState& state) {
          });
 }
 
+// Placement is random, so in a nearly full pool one dry run can refuse commitments that fit.
+constexpr int max_placement_attempt_count = 4;
+
 // The machines that a restore has asked the autoscaler for.
 struct PoolGrowth {
   std::size_t step_count = 0;
@@ -88,6 +91,7 @@ class LiveRestore {
   // Returns requests that the scheduler accepts now, with the machines that run.
   Expected<Requests> plan_requests() {
     PoolGrowth growth;
+    int refusal_count = 0;
     for (TimePoint vni_deadline = TimePoint::max();; store_.wait_for(plan_retry_interval)) {
       ASSIGN_OR_RETURN(const ClusterState* state, store_.read_state());
       ASSIGN_OR_RETURN(Requests planned, plan_restore_requests(backup_, *state, options_.revived));
@@ -100,7 +104,11 @@ class LiveRestore {
         if (time >= vni_deadline) return make_unexpected(status.error());
         continue;
       }
-      if (!shortage_ || options_.pool.max_node_count == 0 || growth.has_ended) return requests;
+      if (!shortage_) return requests;
+      if (options_.pool.max_node_count == 0 || growth.has_ended) {
+        if (++refusal_count == max_placement_attempt_count) return requests;
+        continue;
+      }
       RETURN_IF_ERROR(continue_growth(count_machines(*state), *shortage_, growth));
     }
   }

@@ -1,11 +1,13 @@
 #include "data_plane/packet_io/direct/ethernet_output.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
 #include <netinet/in.h>
 #include <poll.h>
+#include <sched.h>
 
 #include <semaphore>
 
@@ -375,6 +377,17 @@ TEST_P(EthernetOutputTest, CountsWhatItCannotSend) {
 }
 
 TEST_P(EthernetOutputTest, ABusyInterfaceKeepsABoundedBacklogAndDelaysNoOther) {
+  // A veth has one receive queue per core, so packets that the shaper's timer and this thread
+  // dequeue on different cores can be reordered.
+  cpu_set_t original_mask{};
+  ASSERT_EQ(sched_getaffinity(0, sizeof(original_mask), &original_mask), 0);
+  const absl::Cleanup restore_mask = [&] {
+    sched_setaffinity(0, sizeof(original_mask), &original_mask);
+  };
+  cpu_set_t mask{};
+  CPU_SET(sched_getcpu(), &mask);
+  ASSERT_EQ(sched_setaffinity(0, sizeof(mask), &mask), 0);
+
   const EdgeHeader other_header = make_header(get_address(2, 2));
   transfer_payloads(header_, {100});
   constexpr auto shaper = "tc qdisc replace dev out1 root tbf rate {} burst 70k limit 64m";
