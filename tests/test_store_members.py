@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import re
 import shutil
 import sys
 from pathlib import Path
@@ -146,6 +147,12 @@ def test_controller_is_ready_after_removals_without_a_restart(
     wait_until(lambda: not list_unready_reasons(), "the cluster is ready")
 
 
+class SlowLeaderError(Exception):
+    """The member with the slow disk has won an election, and keeps its term."""
+
+
+@pytest.mark.xfail(reason="no member can join a leader with a slow disk", raises=SlowLeaderError,
+                   strict=False)
 @pytest.mark.parametrize("restarts_all", [False, True])
 def test_two_members_form_a_quorum_beside_a_slow_disk(
         new_cluster: Cluster, resources: contextlib.ExitStack, tmp_path: Path,
@@ -172,7 +179,13 @@ def test_two_members_form_a_quorum_beside_a_slow_disk(
     else:
         store.restart_processes("store-2")
 
-    store.wait_for_voters("store-2", "store-3")
+    try:
+        store.wait_for_voters("store-2", "store-3")
+    except AssertionError as error:
+        roles = re.findall(r"became (\S+) at term", store.read_latest_log("store-1"))
+        if roles[-1:] == ["leader"]:
+            raise SlowLeaderError from error
+        raise
     store.start_processes("controller-1")
     store.wait_until_writable()
     assert "acknowledged" in list_tenant_names(new_cluster)

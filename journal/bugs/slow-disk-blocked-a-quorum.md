@@ -18,6 +18,8 @@ All must have the same cluster, store generation and voters, and the waiting mem
 
 **What remains.** If only the slow member has the newest log, the others cannot know that they lack no acknowledged write. The status then names it, and `store repair --lost` continues without it.
 
+If the slow member wins an election, it can keep its term although its follower keeps losing it. Every join then fails with "leader changed", and the leader's sidecar sends no report, because it sees a stable leader. The test showed that once, for 90 s, and expects only that failure. Nothing moves the leadership away yet.
+
 **Cost.** Such a start counts as one without a quorum, so the operator must confirm the front ends before the next network. The member's data is checked by its checksums, and not compared with the others'.
 
 **Tests.** `test_two_members_form_a_quorum_beside_a_slow_disk` and `StartPlanTest.FurtherMember*`.
